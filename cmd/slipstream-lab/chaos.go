@@ -18,7 +18,7 @@ import (
 	"slipstream/internal/lab/bench"
 	"slipstream/internal/lab/chaos"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 func newChaosCommand() *cobra.Command {
@@ -63,7 +63,7 @@ func newChaosCommand() *cobra.Command {
 	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", "directory of PostgreSQL's programs")
 	flags.StringVar(&options.Executable, "slipstream", "", "the slipstream program (default the one beside this program)")
 	flags.BoolVar(&options.Tmpfs, "tmpfs", false, "put each node on a tmpfs, which full-disk faults need (default if permitted, except with --full-load)")
-	flags.StringVar((*string)(&options.StoreMedium), "store-medium", string(medium.Disk), "where the stores keep their files: disk, or memory, which adds faults that lose them")
+	flags.StringVar((*string)(&options.StoreMedium), "store-medium", string(storefiles.Disk), "where the stores keep their files: disk, or memory, which adds faults that lose them")
 	flags.StringToStringVar(&options.PrimarySettings, "primary-setting", nil, "server parameter of the primary, as NAME=VALUE (repeatable)")
 	flags.StringToStringVar(&options.StoreSettings, "store-setting", nil, "server parameter of the stores, as NAME=VALUE (repeatable)")
 	command.AddCommand(newChaosObserveCommand(), newChaosCheckCommand())

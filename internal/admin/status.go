@@ -11,9 +11,9 @@ const (
 	ReplicaStarting ReplicaState = "starting"
 	// ReplicaSeeding: the store is being filled from the primary or from a peer.
 	ReplicaSeeding ReplicaState = "seeding"
-	// ReplicaServing: the published snapshot meets the default freshness demand.
+	// ReplicaServing: the published snapshot meets the default freshness requirement.
 	ReplicaServing ReplicaState = "serving"
-	// ReplicaStale: only reads with a lower freshness demand are served.
+	// ReplicaStale: only reads with a lower freshness requirement are served.
 	ReplicaStale ReplicaState = "stale"
 	// ReplicaDiskFull: apply resumes when space returns.
 	ReplicaDiskFull ReplicaState = "disk_full"

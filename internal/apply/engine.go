@@ -12,8 +12,8 @@ import (
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
-	"slipstream/internal/processors"
 	"slipstream/internal/queue"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/watchdog"
 )
 
@@ -124,7 +124,7 @@ type Engine struct {
 
 // New returns an Engine that has not started.
 func New(config Config) *Engine {
-	processorCount := processors.GetCount()
+	processorCount := scheduling.GetCount()
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
 	config.BatchInterval = cmp.Or(config.BatchInterval, defaultBatchInterval)
 	config.Counters = cmp.Or(config.Counters, &Counters{})

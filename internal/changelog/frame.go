@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"slipstream/internal/change"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 // ErrCorrupt is wrapped by every error that reports a damaged frame or file.
@@ -74,7 +74,7 @@ var (
 	getCompressor   = sync.OnceValue(func() *zstd.Encoder { return newCompressor(4) })
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes),
-			zstd.WithDecoderConcurrency(processors.GetCount()))
+			zstd.WithDecoderConcurrency(scheduling.GetCount()))
 		if err != nil {
 			panic(err)
 		}
@@ -84,7 +84,7 @@ var (
 
 func newCompressor(maxConcurrency int) *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(maxConcurrency, processors.GetCount())))
+		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(maxConcurrency, scheduling.GetCount())))
 	if err != nil {
 		panic(err)
 	}
@@ -106,7 +106,7 @@ func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
 
 // assembleFrame is encodeFrame for the parts of a stored payload.
 func assembleFrame(kind change.Kind, stream change.StreamID, codec byte, rawSize int, parts ...[]byte) Frame {
-	frame := Frame(processors.AppendParts(make([]byte, frameHeaderSize), parts...))
+	frame := Frame(scheduling.AppendParts(make([]byte, frameHeaderSize), parts...))
 	payload := frame[frameHeaderSize:]
 	frame[0], frame[1], frame[2] = FormatVersion, codec, byte(kind)
 	binary.BigEndian.PutUint32(frame[4:], uint32(stream))

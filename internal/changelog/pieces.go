@@ -8,7 +8,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 // A large payload is compressed in pieces, which all processors share. Each is a zstd frame. They follow a skippable
@@ -21,7 +21,7 @@ const (
 )
 
 var (
-	getPieceCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(processors.CountBulkRoutines()) })
+	getPieceCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(scheduling.CountBulkRoutines()) })
 	errPieceSizes      = errors.New("the sizes of its pieces do not match their index")
 )
 
@@ -31,7 +31,7 @@ func compressPieces(raw ...[]byte) [][]byte {
 	for _, part := range raw {
 		pieces = slices.AppendSeq(pieces, slices.Chunk(part, pieceBytes))
 	}
-	payload, group := make([][]byte, 1+len(pieces)), processors.NewBulkGroup()
+	payload, group := make([][]byte, 1+len(pieces)), scheduling.NewBulkGroup()
 	for number, piece := range pieces {
 		group.Go(func() error {
 			scratch := acquireBuffer()
@@ -66,7 +66,7 @@ func decompressPayload(payload []byte, rawSize int) ([]byte, error) {
 	if payload = payload[pieceEntryBytes:]; indexSize > len(payload) || indexSize%pieceEntryBytes != 0 {
 		return nil, errPieceSizes
 	}
-	raw, group := make([]byte, rawSize), processors.NewBulkGroup()
+	raw, group := make([]byte, rawSize), scheduling.NewBulkGroup()
 	unread, unwritten := payload[indexSize:], raw
 	for entry := range slices.Chunk(payload[:indexSize], pieceEntryBytes) {
 		storedSize, size := readPieceEntry(entry)

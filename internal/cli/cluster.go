@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/cluster"
-	"slipstream/internal/medium"
 	"slipstream/internal/relay/server"
+	"slipstream/internal/storefiles"
 )
 
 var sourceChoices = []string{server.SourceAuto, server.SourceWAL, server.SourcePgoutput}
@@ -29,7 +29,7 @@ DIR/cluster.json lists the DSNs, process IDs and admin URLs. A killed node is no
 	addChoiceFlag(flags, &options.Source, "source", sourceChoices, "how the relays read changes")
 	flags.Var((*mapValue)(&options.PrimarySettings), "primary-setting", "PostgreSQL parameter of the cluster's own primary (repeatable)")
 	flags.Var((*mapValue)(&options.StoreSettings), "store-setting", "PostgreSQL parameter of each replica's store (repeatable)")
-	addChoiceFlag(flags, (*string)(&options.StoreMedium), "store-medium", medium.KindNames, "where the stores keep their files (auto is memory if there are at least three and they fit)")
+	addChoiceFlag(flags, (*string)(&options.StoreMedium), "store-medium", storefiles.KindNames, "where the stores keep their files (auto is memory if there are at least three and they fit)")
 	primary, log := addPrimaryFlags(flags), addLogFlags(flags)
 
 	command.RunE = func(*cobra.Command, []string) (err error) {

@@ -28,8 +28,8 @@ import (
 
 	"slipstream/internal/datadir"
 	"slipstream/internal/loopback"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
+	"slipstream/internal/storefiles"
 )
 
 // The node counts of the cluster command.
@@ -57,7 +57,7 @@ type Options struct {
 	// PrimarySettings and StoreSettings override the server parameters derived from the machine's size.
 	PrimarySettings, StoreSettings map[string]string
 	// StoreMedium is that of every replica. By default the cluster chooses it after PreparePrimary.
-	StoreMedium medium.Kind
+	StoreMedium storefiles.Kind
 	// InitdbArguments are passed to initdb for the cluster's own primary.
 	InitdbArguments []string
 	// PreparePrimary runs when the primary accepts connections, before any node starts.
@@ -77,8 +77,8 @@ type Cluster struct {
 	PrimaryDSN string
 	Relays     []*Node
 	Replicas   []*Node
-	// StoreMedium is medium.Disk or medium.Memory.
-	StoreMedium       medium.Kind
+	// StoreMedium is storefiles.Disk or storefiles.Memory.
+	StoreMedium       storefiles.Kind
 	StoreMediumReason string
 
 	options        Options

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"sync"
 
-	"slipstream/internal/medium"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles"
 )
 
 // Role is a node's subcommand.
@@ -38,7 +38,7 @@ type NodeConfig struct {
 	RelayAddresses []string
 	Source         string
 	StoreSettings  map[string]string
-	StoreMedium    medium.Kind
+	StoreMedium    storefiles.Kind
 	// Arguments are appended to the command line, and Environment ("NAME=value") to this process's environment.
 	Arguments, Environment []string
 }
@@ -67,7 +67,7 @@ func (n *Node) Command() []string {
 	case n.Role == RoleReplica:
 		command = append(command, "--relay", relayList, "--primary-file", n.getPrimaryFilePath(),
 			"--pg-bin", n.cluster.Installation.BinDirectory, "--reader-password-file", n.cluster.getControlPath(readerPasswordFile))
-		if n.StoreMedium == medium.Memory {
+		if n.StoreMedium == storefiles.Memory {
 			command = append(command, "--store-medium", string(n.StoreMedium))
 		}
 		for _, name := range slices.Sorted(maps.Keys(n.StoreSettings)) {

@@ -90,25 +90,25 @@ func addToSet[Element comparable](set *map[Element]bool, element Element) {
 // noteTracedObject records a relation or function of a query tree in the current block.
 func (s *session) noteTracedObject(oid uint32) {
 	current := s.block.Load()
-	if current.traits&computesSQL == 0 {
+	if current.effects&computesSQL == 0 {
 		return
 	}
 	if addToSet(&current.tracedOIDs, oid); current.addedOIDs[oid] {
 		current.addChangedName("")
 	}
 	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
-		current.addEarlierWord(nodes[0].nameMark)
+		current.addEarlierWord(nodes[0].nameToken)
 	}
 }
 
 // applyAddition makes the block conflict with each use of added.
 func (b *block) applyAddition(added change.VisibilityChange) {
 	for _, name := range added.Names {
-		mark := getNameMark(name)
+		syntheticToken := getNameToken(name)
 		if word, size := statement.HashLeadingRun(name); added.IsRowType && size == len(name) {
-			mark = word.ToType()
+			syntheticToken = word.ToType()
 		}
-		addToSet(&b.changedWords, mark)
+		addToSet(&b.changedWords, syntheticToken)
 	}
 	for _, oid := range added.ObjectOIDs {
 		if addToSet(&b.addedOIDs, oid); b.tracedOIDs[oid] {
@@ -120,7 +120,7 @@ func (b *block) applyAddition(added change.VisibilityChange) {
 // noteResolutionChanges records a statement that is about to run with assignments.
 func (s *session) noteResolutionChanges(next *statement.Statement, assignments []statement.Assignment) {
 	r := &s.login.resolution
-	if next.Kind == statement.Query && s.block.Load().latestTraits&changesSettings != 0 && (len(assignments) == 0 || s.hidesAssignments(next)) {
+	if next.Kind == statement.Query && s.block.Load().latestEffects&changesSettings != 0 && (len(assignments) == 0 || s.hidesAssignments(next)) {
 		r.hasUnknownSchemas = true
 		s.noteRoleChange(next)
 	}
@@ -159,7 +159,7 @@ func (s *session) noteRoleChange(next *statement.Statement) {
 func (s *session) hidesAssignments(query *statement.Statement) bool {
 	setConfig := getNameWord("set_config")
 	otherWords := slices.DeleteFunc(slices.Clone(query.Words), func(word statement.TokenHash) bool { return word == setConfig })
-	return query.Command == statement.CommandDo || query.HidesNames || s.definitionIndex.getTraits(otherWords)&changesSettings != 0
+	return query.Command == statement.CommandDo || query.HidesNames || s.definitionIndex.getEffects(otherWords)&changesSettings != 0
 }
 
 // addReachableAdditions adds to the block's changed names those of the additions that apply to the session and to queries with words.
@@ -175,21 +175,21 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 	canUseSchema := map[string]bool{"": true}
 	wordsWithCursors := slices.AppendSeq(slices.Clone(words), maps.Keys(current.cursorWords))
 	hasPrivilegeCall := sync.OnceValue(func() bool {
-		return graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.PrivilegeCallMark: true})
+		return graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.PrivilegeCallToken: true})
 	})
 	current.additions = slices.DeleteFunc(current.additions, func(added change.VisibilityChange) bool {
 		if added.PrivilegeChange != nil {
 			if !hasPrivilegeCall() {
 				return false
 			} else if hasOwnRole, hasOtherRole := graph.findPrivilegeCalls(wordsWithCursors, added.PrivilegeChange); hasOtherRole ||
-				hasOwnRole && slices.Contains(added.Roles, s.login.roleOID) && graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.SessionUserCallMark: true}) {
+				hasOwnRole && slices.Contains(added.Roles, s.login.roleOID) && graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.SessionUserCallToken: true}) {
 				current.addChangedName("")
 				return true
 			} else if !hasOwnRole {
 				return false
 			}
 		}
-		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestTraits&computesSQL == 0) {
+		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestEffects&computesSQL == 0) {
 			return false
 		}
 		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)
@@ -207,7 +207,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		if _, isKnown := canUseSchema[added.Schema]; !isKnown {
 			word := getNameWord(added.Schema)
 			canUseSchema[added.Schema] = r.hasUnknownSchemas || r.schemaWords[word] || slices.Contains(loginWords, word) ||
-				current.latestTraits&computesSQL != 0 || graph.canReach(words, map[statement.TokenHash]bool{word: true})
+				current.latestEffects&computesSQL != 0 || graph.canReach(words, map[statement.TokenHash]bool{word: true})
 		}
 		if !canUseSchema[added.Schema] {
 			return false

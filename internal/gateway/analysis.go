@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxAnalysisRetryWait bounds the wait for the newest definitions after a Parse has failed on ones that meet the session's demand.
+	// maxAnalysisRetryWait bounds the wait for the newest definitions after a Parse has failed on ones that meet the session's requirement.
 	// A client can state a higher demand between that Parse and its Bind.
 	maxAnalysisRetryWait = time.Second
 	// maxAnalysisTextSize is the size of session.statements up to which an analysis keeps its text.
@@ -32,15 +32,15 @@ type analysis struct {
 	catalogRevision uint64
 	// startedAt is zero if the definitions are known to have been the primary's.
 	startedAt snapshot.Instant
-	// minPosition is a demand that they have met.
+	// minPosition is a requirement that they have met.
 	minPosition change.Position
 }
 
-// makeAnalysis describes the newest definitions. meetsDemand is set if they meet the session's demand.
-func (s *session) makeAnalysis(meetsDemand bool) analysis {
+// makeAnalysis describes the newest definitions. meetsRequirement is set if they meet the session's requirement.
+func (s *session) makeAnalysis(meetsRequirement bool) analysis {
 	made := analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: s.getStatementStart()}
-	if meetsDemand {
-		made.minPosition = s.settings.demand.MinPosition
+	if meetsRequirement {
+		made.minPosition = s.settings.requirement.MinPosition
 	}
 	return made
 }
@@ -56,14 +56,14 @@ func (s *session) isAnalysisOutdated(earlier *analysis) bool {
 		earlier.startedAt = 0
 		return false
 	}
-	demand := s.getDemand(s.server.DefaultMaxStaleness())
-	return demand.MinPosition > earlier.minPosition || earlier.startedAt.Sub(freshAsOf) > demand.MaxStaleness
+	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	return requirement.MinPosition > earlier.minPosition || earlier.startedAt.Sub(freshAsOf) > requirement.MaxStaleness
 }
 
 // prepareAnalysis opens the block in which the store parses or describes a statement, and calls queue.
 // That is not yet the transaction's first query, unless a Bind is known to follow.
 //
-// It waits for the session's demand. After a timeout the analysis still runs, but its errors become refusals.
+// It waits for the session's requirement. After a timeout the analysis still runs, but its errors become refusals.
 func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analysis)) {
 	if !prepared.Kind.IsForwarded() || prepared.Kind != statement.Query || s.isBindNext() && prepared.RefusalCode == "" {
 		switch isStaged := s.needsNoSnapshot(&prepared.Statement); {
@@ -72,7 +72,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 		}
 		return
 	}
-	demands := s.waitForDefinitions()
+	requirements := s.waitForDefinitions()
 	if s.hasError || !s.ensureBlock() {
 		return
 	}
@@ -84,8 +84,8 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 		b.queueSavepoint()
 		defer b.queueSavepointRollback()
 	}
-	queue(s.makeAnalysis(demands.analysisRefusal == nil))
-	b.requests[len(b.requests)-1].demands = demands
+	queue(s.makeAnalysis(requirements.analysisRefusal == nil))
+	b.requests[len(b.requests)-1].requirements = requirements
 }
 
 var writeWords = statement.AppendWords(nil, "insert update delete merge")
@@ -102,21 +102,21 @@ func (s *session) isPreparingWrite(executed *statement.Statement) bool {
 	return executed.Command == statement.CommandPrepare && s.mayKeepWriteLock(executed)
 }
 
-// waitForDefinitions precedes a request that reads definitions but no rows, and returns its demands.
-func (s *session) waitForDefinitions() *queryDemands {
+// waitForDefinitions precedes a request that reads definitions but no rows, and returns its requirements.
+func (s *session) waitForDefinitions() *queryRequirements {
 	if !s.readSettings() {
 		return nil
 	}
-	demands := newQueryDemands()
-	demands.isAnalysis, demands.possible = true, latestDemand
+	requirements := newQueryRequirements()
+	requirements.isAnalysis, requirements.possible = true, latestRequirement
 	if current := s.block.Load(); current.hasTransactionSnapshot() {
-		demands.analysisRefusal = current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart())
+		requirements.analysisRefusal = current.lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
 	} else {
-		demands.analysisRefusal = s.waitForDemand(s.getDemand(s.server.DefaultMaxStaleness()))
+		requirements.analysisRefusal = s.waitForRequirement(s.getRequirement(s.server.DefaultMaxStaleness()))
 		s.waitForMemberships()
 		s.refreshCatalogCaches()
 	}
-	return demands
+	return requirements
 }
 
 // waitForMemberships waits while the store has a commit's REVOKE, but may lack the membership that replaces the privilege.
@@ -128,7 +128,7 @@ func (s *session) waitForMemberships() {
 	if s.releaseLocks(); !s.drain() {
 		return
 	}
-	startedAt, timeout := time.Now(), s.getDemand(snapshot.AnyStaleness).WaitTimeout-s.waitedTime
+	startedAt, timeout := time.Now(), s.getRequirement(snapshot.AnyStaleness).WaitTimeout-s.waitedTime
 	if err := s.runWait(func(ctx context.Context) error { return publisher.WaitForCompleteRevocations(ctx, timeout) }); err != nil {
 		s.fail(convertError(err))
 	}
@@ -143,8 +143,8 @@ func (s *session) prepareCatalogSettings(assignments []statement.Assignment) boo
 	if slices.ContainsFunc(assignments, func(assignment statement.Assignment) bool {
 		return !assignment.IsReset && slices.Contains(catalogSettings, statement.LowerASCII(assignment.Name.Value))
 	}) {
-		if s.backend.demands = s.waitForDefinitions(); !s.hasError {
-			s.isRoleUnchecked = s.isRoleUnchecked || s.backend.demands.analysisRefusal != nil
+		if s.backend.requirements = s.waitForDefinitions(); !s.hasError {
+			s.isRoleUnchecked = s.isRoleUnchecked || s.backend.requirements.analysisRefusal != nil
 			s.noteRoleAssignment(s.server.config.Publisher.CatalogRevision())
 		}
 	}
@@ -162,7 +162,7 @@ func (s *session) noteRoleAssignment(catalogRevision uint64) {
 	s.roleAnalysis = merged
 }
 
-// queueRoleCheck precedes a query in a reading block. It fails the group if the session may not have a role that it got on definitions that miss the demand.
+// queueRoleCheck precedes a query in a reading block. It fails the group if the session may not have a role that it got on definitions that miss the requirement.
 func (s *session) queueRoleCheck() {
 	if !s.hasError && (s.isRoleUnchecked || s.isAnalysisOutdated(&s.roleAnalysis)) {
 		catalogRevision := s.block.Load().catalogRevision

@@ -23,8 +23,8 @@ func (s *session) consumeAssignmentNotice(pending *request, body []byte, size in
 		s.fail(nameErr)
 	case isReset && statement.IsTransactionMode(name) && s.checksSnapshot:
 		s.fail(errIsolationChanged)
-	case !isReset && pending.demands != nil:
-		pending.demands.addAssignment(parseDemand(name, string(value)))
+	case !isReset && pending.requirements != nil:
+		pending.requirements.addAssignment(parseRequirement(name, string(value)))
 	}
 	s.transferResponse(size, false)
 	return true

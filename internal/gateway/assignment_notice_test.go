@@ -2,7 +2,7 @@ package gateway
 
 import "testing"
 
-func TestErasedDemandsStillHold(t *testing.T) {
+func TestErasedRequirementsStillHold(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(runQuerySQL + `

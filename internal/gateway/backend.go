@@ -35,14 +35,14 @@ type request struct {
 	mode        responseMode
 	// importingLease is set on the requests that import its snapshot.
 	importingLease *snapshot.Lease
-	// precedesDemandCheck is set on a query, and on its snapshot check, if checkEffects completes its result.
-	precedesDemandCheck bool
+	// precedesRequirementCheck is set on a query, and on its snapshot check, if checkEffects completes its result.
+	precedesRequirementCheck bool
 	// returnsSettings is set on the execution of a Setting or Session.
 	returnsSettings bool
 	// hasLastingEffects is set if no rollback undoes the request.
 	hasLastingEffects bool
 	// demands is that of the request's statement, or nil.
-	demands *queryDemands
+	requirements *queryRequirements
 	// consume is optional, and receives the body of each DataRow or ParameterDescription before the group's first error.
 	consume func(body []byte)
 	// positionOffset is the number of characters before the statement in the client's query string.
@@ -123,7 +123,7 @@ type backend struct {
 	values     []string
 	isPrepared [boundaryCount]bool
 	// demands belongs to the statement whose requests are being queued. It is nil if that raises none.
-	demands *queryDemands
+	requirements *queryRequirements
 	// unreportedStatements holds the names in the Parse messages that succeeded after an error of the gateway's own.
 	unreportedStatements []string
 	// areIdleTimersStopped is set from stopIdleTimers to the next request.
@@ -143,7 +143,7 @@ func (b *backend) forward(message []byte) *request {
 }
 
 func (b *backend) addRequest(messageType byte, mode responseMode) *request {
-	b.requests = append(b.requests, request{messageType: messageType, mode: mode, demands: b.demands})
+	b.requests = append(b.requests, request{messageType: messageType, mode: mode, requirements: b.requirements})
 	return &b.requests[len(b.requests)-1]
 }
 

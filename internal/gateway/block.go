@@ -56,11 +56,11 @@ type block struct {
 type blockUsage struct {
 	nameUsage
 	roleUsage
-	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
-	traits, latestTraits statementEffects
-	// preparedTraits holds those for which prepareForTraits has run in the current statement.
-	preparedTraits statementEffects
-	hasNamedPortal bool
+	// effects is the union of the effects of its queries, and latestEffects holds those of the latest one.
+	effects, latestEffects statementEffects
+	// preparedEffects holds those for which prepareForEffects has run in the current statement.
+	preparedEffects statementEffects
+	hasNamedPortal  bool
 	// needsCommitCheck is set if a Setting or Session since verifyBlock may have evaluated an expression.
 	needsCommitCheck bool
 	// isUnverified is set if a query was analyzed or run since verifyBlock.
@@ -110,7 +110,7 @@ func (s *session) ensureImportableBlock() bool {
 	return !s.hasError
 }
 
-// prepareRead makes the current block one whose snapshot meets the session's demand.
+// prepareRead makes the current block one whose snapshot meets the session's requirement.
 func (s *session) prepareRead(next *statement.Statement) bool {
 	s.getStatementStart()
 	if current := s.block.Load(); current != nil && current.hasUncheckedEffects && !s.verifyBlock() {
@@ -119,25 +119,25 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
 		return false
 	}
-	if !s.block.Load().hasTransactionSnapshot() && !s.waitForExpectedDemand(next) {
+	if !s.block.Load().hasTransactionSnapshot() && !s.waitForExpectedRequirement(next) {
 		return false
 	}
-	demand := s.getDemand(s.server.DefaultMaxStaleness())
-	if !s.confirmMinPosition(&demand) {
+	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	if !s.confirmMinPosition(&requirement) {
 		return false
 	}
 	switch current := s.block.Load(); {
 	case current == nil || current.lease == nil:
-		s.beginRead(demand)
+		s.beginRead(requirement)
 	case !current.isRetained:
-		s.checkLaterDemand(current)
+		s.checkLaterRequirement(current)
 		s.queueRoleCheck()
-	case s.canReuseBlock(current, next) && current.lease.Renew(demand):
+	case s.canReuseBlock(current, next) && current.lease.Renew(requirement):
 		current.isRetained = false
 		s.server.metrics.reusedSnapshots.Inc()
 		s.beginAttempt(nil)
 	default:
-		s.beginRead(demand)
+		s.beginRead(requirement)
 	}
 	return !s.hasError && s.prepareQuery(next)
 }
@@ -145,18 +145,18 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 // prepareQuery records a query in the current reading block, and queues what it needs.
 func (s *session) prepareQuery(next *statement.Statement) bool {
 	current := s.block.Load()
-	current.isUnverified, current.latestTraits = true, s.findTraits(next)
+	current.isUnverified, current.latestEffects = true, s.findEffects(next)
 	if s.hasError {
 		return false
 	}
-	current.traits |= current.latestTraits
+	current.effects |= current.latestEffects
 	s.noteQueryWords(next)
 	s.queueRoleLookup()
-	if demands := s.noteQueryDemands(next, current.latestTraits); demands != nil {
-		s.acceptDemands()
-		s.beginCallCounting(demands)
+	if requirements := s.noteQueryRequirements(next, current.latestEffects); requirements != nil {
+		s.acceptRequirements()
+		s.beginCallCounting(requirements)
 	}
-	s.prepareForTraits(current.latestTraits)
+	s.prepareForEffects(current.latestEffects)
 	return !s.hasError
 }
 
@@ -169,51 +169,51 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 		return false
 	}
 	index := s.server.definitions.getIndex(s.server.config.Publisher.CatalogRevision())
-	return index != nil && index.getTraits(query.Words) == 0
+	return index != nil && index.getEffects(query.Words) == 0
 }
 
 // checkEffects runs the query that was queued last, which may change settings, and completes its result
-// only if its snapshot meets the demand that it leaves. Otherwise the query runs again if it can.
+// only if its snapshot meets the requirement that it leaves. Otherwise the query runs again if it can.
 func (s *session) checkEffects(query *statement.Statement) {
 	defer s.releaseCompletion()
-	previous := s.settings.demand
+	previous := s.settings.requirement
 	if !s.verifyBlock() {
 		return
 	}
 	setsOnlySession := s.setsOnlySession(query)
 	if !setsOnlySession {
-		s.requireErasedDemand(previous)
+		s.requireErasedRequirement(previous)
 	}
-	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()) != nil {
-		demand := s.getDemand(s.server.DefaultMaxStaleness())
+	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()) != nil {
+		requirement := s.getRequirement(s.server.DefaultMaxStaleness())
 		var wait func()
-		if stated := demand; setsOnlySession { // Only the transaction's later queries need the demand, so a timeout is no error.
-			demand.MaxStaleness, demand.MinPosition = snapshot.AnyStaleness, 0
-			wait = func() { _ = s.waitForDemand(stated) }
+		if stated := requirement; setsOnlySession { // Only the transaction's later queries need the requirement, so a timeout is no error.
+			requirement.MaxStaleness, requirement.MinPosition = snapshot.AnyStaleness, 0
+			wait = func() { _ = s.waitForRequirement(stated) }
 		}
-		if !s.repeatAttempt(demand, wait) || !s.finishVerification() {
+		if !s.repeatAttempt(requirement, wait) || !s.finishVerification() {
 			return
 		}
 	}
-	if found := s.block.Load().latestTraits; found&changesSettings != 0 && found&namesMinLSN != 0 {
+	if found := s.block.Load().latestEffects; found&changesSettings != 0 && found&namesMinLSN != 0 {
 		s.settings.minPositionStatedAt = snapshot.Now() // A function can have assigned an equal value from another timeline.
 	}
 	if setsOnlySession {
-		s.acceptDemands()
-	} else if demand := s.getDemand(snapshot.AnyStaleness); s.confirmMinPosition(&demand) {
-		s.checkLaterDemand(s.block.Load())
+		s.acceptRequirements()
+	} else if requirement := s.getRequirement(snapshot.AnyStaleness); s.confirmMinPosition(&requirement) {
+		s.checkLaterRequirement(s.block.Load())
 	}
 }
 
-func (s *session) isMinPositionConfirmed(demand snapshot.FreshnessRequirement) bool {
-	return demand.MinPosition == 0 || !demand.NeedsConfirmation || s.server.config.Publisher.IsHistoryConfirmed(s.settings.minPositionStatedAt)
+func (s *session) isMinPositionConfirmed(requirement snapshot.FreshnessRequirement) bool {
+	return requirement.MinPosition == 0 || !requirement.NeedsConfirmation || s.server.config.Publisher.IsHistoryConfirmed(s.settings.minPositionStatedAt)
 }
 
 // confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
 // each assignment of it. It subtracts the waiting time from demand.WaitTimeout.
-func (s *session) confirmMinPosition(demand *snapshot.FreshnessRequirement) bool {
+func (s *session) confirmMinPosition(requirement *snapshot.FreshnessRequirement) bool {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
-	if s.isMinPositionConfirmed(*demand) {
+	if s.isMinPositionConfirmed(*requirement) {
 		return true
 	}
 	if !s.block.Load().hasTransactionSnapshot() {
@@ -223,17 +223,17 @@ func (s *session) confirmMinPosition(demand *snapshot.FreshnessRequirement) bool
 		return false
 	}
 	startedAt := time.Now()
-	err := s.runWait(func(ctx context.Context) error { return publisher.ConfirmHistory(ctx, *demand, statedAt) })
+	err := s.runWait(func(ctx context.Context) error { return publisher.ConfirmHistory(ctx, *requirement, statedAt) })
 	if err != nil {
 		s.fail(s.noteRefusal(err))
 	}
-	demand.WaitTimeout -= time.Since(startedAt)
+	requirement.WaitTimeout -= time.Since(startedAt)
 	return !s.hasError
 }
 
-// checkLaterDemand refuses a query if its transaction has raised its demand beyond its snapshot.
-func (s *session) checkLaterDemand(current *block) {
-	if err := current.lease.AcceptDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
+// checkLaterRequirement refuses a query if its transaction has raised its requirement beyond its snapshot.
+func (s *session) checkLaterRequirement(current *block) {
+	if err := current.lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
 		refusal := s.noteRefusal(err)
 		refusal.Hint = "The transaction already has its snapshot. State the demand before its first query."
 		s.fail(refusal)
@@ -248,20 +248,20 @@ func (s *session) noteRefusal(err error) *pgwire.Error {
 }
 
 // beginRead replaces the current block with one on the newest snapshot that meets demand.
-func (s *session) beginRead(demand snapshot.FreshnessRequirement) {
+func (s *session) beginRead(requirement snapshot.FreshnessRequirement) {
 	// Earlier requests go first: they could fail, or delay the import until its exporter has ended.
 	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {
 		return
 	}
 	s.getStatementStart()
-	demand.WaitTimeout -= s.waitedTime
+	requirement.WaitTimeout -= s.waitedTime
 	next := &block{session: s}
-	if next.lease = s.server.config.Publisher.TryAcquire(demand, next); next.lease == nil {
+	if next.lease = s.server.config.Publisher.TryAcquire(requirement, next); next.lease == nil {
 		if s.releaseLocks(); s.hasError {
 			return
 		}
 		if err := s.runWait(func(ctx context.Context) (err error) {
-			next.lease, err = s.server.config.Publisher.Acquire(ctx, demand, next)
+			next.lease, err = s.server.config.Publisher.Acquire(ctx, requirement, next)
 			return err
 		}); err != nil {
 			s.fail(s.noteRefusal(err))
@@ -277,7 +277,7 @@ func (s *session) beginRead(demand snapshot.FreshnessRequirement) {
 // beginAttempt follows the choice of the transaction's snapshot.
 func (s *session) beginAttempt(prologue []command) {
 	s.attempt.begin(&s.backend, prologue)
-	s.acceptDemands()
+	s.acceptRequirements()
 	s.queueRoleCheck()
 }
 
@@ -384,8 +384,8 @@ func (s *session) importClientSnapshot(snapshotID string) {
 	if !s.readSettings() {
 		return
 	}
-	demand := s.getDemand(snapshot.AnyStaleness)
-	if !s.confirmMinPosition(&demand) {
+	requirement := s.getRequirement(snapshot.AnyStaleness)
+	if !s.confirmMinPosition(&requirement) {
 		return
 	}
 	// If the import succeeds, the exporting transaction was open throughout, so this is its lease.
@@ -394,7 +394,7 @@ func (s *session) importClientSnapshot(snapshotID string) {
 	s.poller.RunBlocking(func() { exporterLease, err = s.server.findExporterLease(snapshotID) })
 	next := &block{session: s, isShared: true}
 	if err == nil {
-		next.lease, err = exporterLease.Share(demand, next)
+		next.lease, err = exporterLease.Share(requirement, next)
 	}
 	if err != nil {
 		s.fail(s.noteRefusal(err))
@@ -452,7 +452,7 @@ func (s *session) finishVerification() bool {
 // canRetainBlock reports whether the client could not tell the block from a new one.
 func (s *session) canRetainBlock(current *block) bool {
 	t := &s.transaction
-	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.traits == 0 && !current.hasDifferentQueries && !t.isExplicit &&
+	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.effects == 0 && !current.hasDifferentQueries && !t.isExplicit &&
 		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
 }
 

@@ -16,7 +16,7 @@ import (
 // deniedFunctionWord is the word that describeDefinitionsSQL adds to the source of a function whose calls raise such an error.
 const deniedFunctionWord = "slipstream_denied_function"
 
-var deniedFunctionMark = getNameWord(deniedFunctionWord)
+var deniedFunctionToken = getNameWord(deniedFunctionWord)
 
 var errUnavailableFunction = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: "the query calls a function that this replica lacks or has in another version, and an exception handler could hide that",
@@ -28,20 +28,20 @@ var errUnconvertibleTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisit
 
 // isDenialHidden reports whether the traced definition oid is a denied function, and the current block has an exception handler.
 func (s *session) isDenialHidden(oid uint32) bool {
-	return s.block.Load().traits&hidesCalls != 0 && s.definitionIndex.byOwner[oid]&callsDeniedFunction != 0 &&
-		slices.ContainsFunc(s.definitionIndex.graph.byOwner[oid], func(node *definitionNode) bool { return slices.Contains(node.words, deniedFunctionMark) })
+	return s.block.Load().effects&hidesCalls != 0 && s.definitionIndex.byOwner[oid]&callsDeniedFunction != 0 &&
+		slices.ContainsFunc(s.definitionIndex.graph.byOwner[oid], func(node *definitionNode) bool { return slices.Contains(node.words, deniedFunctionToken) })
 }
 
 // queueConversionCheck fails the group if the trace of the latest query can have a character that the client's encoding lacks.
 func (s *session) queueConversionCheck() {
 	words := s.block.Load().latestWords
 	s.backend.queueRowQuery("SELECT slipstream.list_unconvertible_names()", func(values []string) {
-		marks := map[statement.TokenHash]bool{}
+		syntheticTokens := map[statement.TokenHash]bool{}
 		for encodedName := range strings.FieldsSeq(values[0]) {
 			name, _ := hex.DecodeString(encodedName)
-			marks[getNameMark(string(name))] = true
+			syntheticTokens[getNameToken(string(name))] = true
 		}
-		if s.definitionIndex.graph.canReach(words, marks) {
+		if s.definitionIndex.graph.canReach(words, syntheticTokens) {
 			s.fail(errUnconvertibleTrace)
 		}
 	})

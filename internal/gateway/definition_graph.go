@@ -21,38 +21,38 @@ func getNameWord(name string) statement.TokenHash {
 // commonReservedWords are reserved in every version of PostgreSQL.
 var commonReservedWords = strings.Fields("all case check column default desc end from group limit offset order select table to user when where")
 
-// getNameMark is getNameWord, but more selective for a name that needs quotes or has no word.
-func getNameMark(name string) statement.TokenHash {
+// getNameToken is getNameWord, but more selective for a name that needs quotes or has no word.
+func getNameToken(name string) statement.TokenHash {
 	word := getNameWord(name)
 	switch leading, size := statement.HashLeadingRun(name); {
 	case size > 0 && (name[0] <= '9' || name != statement.LowerASCII(name) || strings.ContainsAny(name, " -") || slices.Contains(commonReservedWords, name)):
 		return leading.ToQuoted()
 	case word == implicitWord && name != "" && name[0] >= 0x80:
-		return statement.NonASCIIMark
+		return statement.NonASCIIToken
 	}
-	if mark, hasSymbol := statement.GetSymbolMark(name); hasSymbol && word == implicitWord {
-		return mark
+	if syntheticToken, hasSymbol := statement.GetSymbolToken(name); hasSymbol && word == implicitWord {
+		return syntheticToken
 	}
 	return word
 }
 
 // definitionGraph holds the store's definitions by their name's word and by their owner's OID.
 type definitionGraph struct {
-	byWord  map[statement.TokenHash][]*definitionNode
-	byOwner map[uint32][]*definitionNode
-	hasMark map[statement.TokenHash]bool
+	byWord   map[statement.TokenHash][]*definitionNode
+	byOwner  map[uint32][]*definitionNode
+	hasToken map[statement.TokenHash]bool
 }
 
 type definitionNode struct {
-	nameWord, nameMark statement.TokenHash
+	nameWord, nameToken statement.TokenHash
 	definitionBody
 }
 
 func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
 	graph := definitionGraph{map[statement.TokenHash][]*definitionNode{}, map[uint32][]*definitionNode{}, map[statement.TokenHash]bool{}}
 	for version, body := range bodies {
-		node := &definitionNode{getNameWord(version.Name), getNameMark(version.Name), body}
-		graph.hasMark[node.nameMark] = true
+		node := &definitionNode{getNameWord(version.Name), getNameToken(version.Name), body}
+		graph.hasToken[node.nameToken] = true
 		graph.byWord[node.nameWord] = append(graph.byWord[node.nameWord], node)
 		graph.byOwner[version.OwnerOID] = append(graph.byOwner[version.OwnerOID], node)
 	}
@@ -79,7 +79,7 @@ func (g definitionGraph) canReach(words []statement.TokenHash, targets map[state
 		}
 		for _, oid := range node.referencedOIDs {
 			if slices.ContainsFunc(g.byOwner[oid], func(referenced *definitionNode) bool {
-				return targets[referenced.nameMark] && referenced.nameMark != node.nameMark // A view depends on itself.
+				return targets[referenced.nameToken] && referenced.nameToken != node.nameToken // A view depends on itself.
 			}) {
 				return true
 			}

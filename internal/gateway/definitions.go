@@ -61,7 +61,7 @@ const definitionsSQL = `(
 const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL +
 	" UNION ALL SELECT 0, '0', 0, convert_to(name, getdatabaseencoding()) FROM slipstream.list_missing_functions() name ORDER BY 1, 4"
 
-// pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
+// pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
 // Any word of another procedural language can run SQL. Regular expressions are slow on a large tree, so they get only its parts that can match.
@@ -100,15 +100,15 @@ const describeDefinitionsSQL = `
 		WHERE number > 1) END OFFSET 0) e(excerpt)
 	WHERE oid = ANY ($1)`
 
-// sourceTraits holds the words that have further traits in the source of a function.
-var sourceTraits = makeTraitIndex(map[statementEffects]string{
+// sourceEffects holds the words that have further effects in the source of a function.
+var sourceEffects = makeTraitIndex(map[statementEffects]string{
 	changesSettings:                     "set reset",
 	changesSettings | computesSQL:       "execute",
 	changesSettings | usesNotifications: "listen notify",
 })
 
-// inlineCodeTraits replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
-var inlineCodeTraits = makeTraitIndex(map[statementEffects]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
+// inlineCodeEffects replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
+var inlineCodeEffects = makeTraitIndex(map[statementEffects]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
 
 var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
 
@@ -118,7 +118,7 @@ var (
 	relationUsePattern = regexp.MustCompile(`(?i)(from|table|copy|execute)\b|'|\$\w*\$`)
 )
 
-// sourcePatterns holds the traits that a single word of a function's source or SET clauses would give too often.
+// sourcePatterns holds the effects that a single word of a function's source or SET clauses would give too often.
 var sourcePatterns = map[statementEffects]*regexp.Regexp{
 	hidesTrace:          regexp.MustCompile(`(?i)client_min_messages('\s*,|"?\s*=|"?\s+to\b)`),
 	hidesCalls:          regexp.MustCompile(`(?i)\bexception\s+(when\b|--|/\*)`),
@@ -134,7 +134,7 @@ type definitionVersion struct {
 
 // definitionBody is what a definition does and uses.
 type definitionBody struct {
-	traits         statementEffects
+	effects        statementEffects
 	words          []statement.TokenHash
 	referencedOIDs []uint32
 	// isRelation is set for a view or a policy.
@@ -147,43 +147,43 @@ type definitionBody struct {
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
 	setsOnlySession bool
-	// clauseDemand is from the SET clauses of a function, and assignedDemand from its code.
-	clauseDemand, assignedDemand snapshot.FreshnessRequirement
-	// isDemandTraceable is set if only calls of set_config assign assignedDemand.
-	isDemandTraceable bool
-	// erasingTraits holds those that can erase one of its SET commands.
-	erasingTraits statementEffects
-	// commandDemand is from its constant SET commands, if assignedDemand is not noDemand.
-	commandDemand snapshot.FreshnessRequirement
+	// clauseRequirement is from the SET clauses of a function, and assignedRequirement from its code.
+	clauseRequirement, assignedRequirement snapshot.FreshnessRequirement
+	// isRequirementTraceable is set if only calls of set_config assign assignedRequirement.
+	isRequirementTraceable bool
+	// erasingEffects holds those that can erase one of its SET commands.
+	erasingEffects statementEffects
+	// commandRequirement is from its constant SET commands, if assignedRequirement is not noRequirement.
+	commandRequirement snapshot.FreshnessRequirement
 }
 
-// inspectSource derives the traits and demands of a user's definition.
+// inspectSource derives the effects and demands of a user's definition.
 func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	commands := statement.FindPossibleCommands(b.words)
 	if isOtherLanguage := strings.HasSuffix(source, " execute"); commands != 0 && !isOtherLanguage { // See describeDefinitionsSQL.
 		commands = statement.FindCommands(source, statement.Dialect{})
 	}
-	b.traits |= sourceTraits.getTraits(b.words) | getCommandTraits(commands)
+	b.effects |= sourceEffects.getEffects(b.words) | getCommandEffects(commands)
 	b.readsNoRelation = codePattern.MatchString(source) && !relationUsePattern.MatchString(source)
-	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
-	b.isDemandTraceable = b.assignedDemand != noDemand && findAssignedDemand(demandCallPattern.ReplaceAllString(source, "slipstream ")) == noDemand
-	if b.assignedDemand != noDemand {
-		b.commandDemand = findCommandDemand(source)
+	b.clauseRequirement, b.assignedRequirement = parseClauseRequirement(clauses), findAssignedRequirement(source)
+	b.isRequirementTraceable = b.assignedRequirement != noRequirement && findAssignedRequirement(requirementCallPattern.ReplaceAllString(source, "slipstream ")) == noRequirement
+	if b.assignedRequirement != noRequirement {
+		b.commandRequirement = findCommandRequirement(source)
 	}
 	var restoring statementEffects
-	b.erasingTraits, restoring = findRestorations(source, clauses)
-	b.traits |= restoring
-	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); informationSchemaPattern.MatchString(source) {
-		b.addPrivilegeMarks(informationSchemaCalls)
+	b.erasingEffects, restoring = findRestorations(source, clauses)
+	b.effects |= restoring
+	if b.words = append(b.words, statement.ListPrivilegeTokens(source, b.words)...); informationSchemaPattern.MatchString(source) {
+		b.addPrivilegeTokens(informationSchemaCalls)
 	}
 	if typeViewPattern.MatchString(source) {
-		b.addPrivilegeMarks("has_type_privilege(oid, name)")
+		b.addPrivilegeTokens("has_type_privilege(oid, name)")
 	}
-	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
+	b.setsOnlySession = b.clauseRequirement == noRequirement && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {
 		if pattern.MatchString(text) {
-			b.traits |= trait
+			b.effects |= trait
 		}
 	}
 }
@@ -193,7 +193,7 @@ type revisionedIndex struct {
 	catalogRevision uint64
 }
 
-// definitionCache derives the traits of names from the store's views, policies, functions, types, operators and casts.
+// definitionCache derives the effects of names from the store's views, policies, functions, types, operators and casts.
 type definitionCache struct {
 	catalog *catalog
 	current atomic.Pointer[revisionedIndex]
@@ -233,7 +233,7 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 	}
 	missing := slices.DeleteFunc(slices.Clone(versions), func(version definitionVersion) bool {
 		if version.OID == 0 {
-			c.bodies[version] = definitionBody{traits: callsMissingFunction, isFunction: true, clauseDemand: noDemand, assignedDemand: noDemand}
+			c.bodies[version] = definitionBody{effects: callsMissingFunction, isFunction: true, clauseRequirement: noRequirement, assignedRequirement: noRequirement}
 		}
 		_, isLoaded := c.bodies[version]
 		return isLoaded
@@ -303,21 +303,21 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 	var clauses, privilegeCalls [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
 	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isRelation, &takesRow, &operatorName, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
-		words := statement.AppendNameMarks(statement.AppendWords(nil, source), string(source))
+		words := statement.AppendNameTokens(statement.AppendWords(nil, source), string(source))
 		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), isRelation: isRelation, takesRow: takesRow, operatorName: operatorName}
-		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
-			body.traits = sourceTraits.getTraits(body.words) & changesSettings
+		if body.isFunction, body.clauseRequirement, body.assignedRequirement = isFunction, noRequirement, noRequirement; isOwn {
+			body.effects = sourceEffects.getEffects(body.words) & changesSettings
 		} else {
 			body.inspectSource(string(source), clauses)
 			for _, call := range privilegeCalls {
-				body.addPrivilegeMarks(deparsePrivilegeCall(string(call)))
+				body.addPrivilegeTokens(deparsePrivilegeCall(string(call)))
 			}
 		}
-		if isParallelSafe && body.clauseDemand != noDemand {
-			body.traits |= hidesCalls
+		if isParallelSafe && body.clauseRequirement != noRequirement {
+			body.effects |= hidesCalls
 		}
 		if isMutable {
-			body.traits |= dependsOnTransaction
+			body.effects |= dependsOnTransaction
 		}
 		c.bodies[missing[oid]] = body
 		return nil
@@ -325,45 +325,45 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 	return err
 }
 
-// addCallTraits gives found to the marks of the texts that can run the definition name, and reports whether all such texts have one.
-func (i *traitIndex) addCallTraits(name string, body definitionBody, found statementEffects) (hasMark bool) {
-	addMark := func(mark statement.TokenHash, isEncoded bool) bool {
-		if mark != implicitWord {
-			i.byWord[mark] |= found
+// addCallEffects gives found to the marks of the texts that can run the definition name, and reports whether all such texts have one.
+func (i *traitIndex) addCallEffects(name string, body definitionBody, found statementEffects) (hasToken bool) {
+	addToken := func(syntheticToken statement.TokenHash, isEncoded bool) bool {
+		if syntheticToken != implicitWord {
+			i.byWord[syntheticToken] |= found
 		}
 		if isEncoded {
 			i.encoded |= found
 		}
-		return mark != implicitWord
+		return syntheticToken != implicitWord
 	}
-	switch symbolMark, isOperator := statement.GetSymbolMark(body.operatorName); {
+	switch symbolToken, isOperator := statement.GetSymbolToken(body.operatorName); {
 	case isOperator:
-		return addMark(symbolMark, false)
+		return addToken(symbolToken, false)
 	case body.isFunction:
 		if body.takesRow {
-			addMark(statement.GetFieldMark(name))
+			addToken(statement.GetFieldToken(name))
 		}
-		return addMark(statement.GetCallMark(name))
+		return addToken(statement.GetCallToken(name))
 	case body.isRelation:
-		return addMark(statement.GetRelationMark(name))
+		return addToken(statement.GetRelationToken(name))
 	}
-	return addMark(getNameWord(name), false)
+	return addToken(getNameWord(name), false)
 }
 
-// buildTraitIndex gives each name the traits of everything that its definitions can reach.
+// buildTraitIndex gives each name the effects of everything that its definitions can reach.
 func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
-	index := &traitIndex{byWord: maps.Clone(builtinTraits.byWord), graph: buildDefinitionGraph(bodies)}
-	byOwner, demandsByVersion := map[uint32]statementEffects{}, index.addDemands(bodies)
+	index := &traitIndex{byWord: maps.Clone(builtinEffects.byWord), graph: buildDefinitionGraph(bodies)}
+	byOwner, requirementsByVersion := map[uint32]statementEffects{}, index.addRequirements(bodies)
 	var global statementEffects
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for version, body := range bodies {
-			found := index.getTraits(body.words)
+			found := index.getEffects(body.words)
 			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithTrait(body.words, readsUnreplicatedData) {
 				found &^= readsUnreplicatedData
 			}
-			if found |= byOwner[version.OwnerOID] | body.traits | demandsByVersion[version]; found&computesSQL != 0 {
-				found |= index.getRelationTraits(body.words)
+			if found |= byOwner[version.OwnerOID] | body.effects | requirementsByVersion[version]; found&computesSQL != 0 {
+				found |= index.getRelationEffects(body.words)
 			}
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
@@ -372,11 +372,11 @@ func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 			byOwner[version.OwnerOID] = found
 			word := getNameWord(version.Name)
 			if word == implicitWord {
-				global |= found &^ callTraits
+				global |= found &^ callEffects
 			} else {
-				index.byWord[word] |= found &^ callTraits
+				index.byWord[word] |= found &^ callEffects
 			}
-			if hasMark := index.addCallTraits(version.Name, body, found&callTraits); !hasMark && found&hidesCalls != 0 && found&calledDemands != 0 {
+			if hasToken := index.addCallEffects(version.Name, body, found&callEffects); !hasToken && found&hidesCalls != 0 && found&calledRequirements != 0 {
 				global |= found &^ hidesTrace
 			}
 		}

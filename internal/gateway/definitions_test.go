@@ -45,7 +45,7 @@ func TestDefinitionsAreLoadedInBatchesAndAsBytes(t *testing.T) {
 	}
 	index, err := cache.loadIndex(ended, 1)
 	testsupport.RequireNoError(t, err)
-	if index.getTraits(statement.AppendWords(nil, "fee_1"))&readsUnreplicatedData == 0 {
+	if index.getEffects(statement.AppendWords(nil, "fee_1"))&readsUnreplicatedData == 0 {
 		t.Error("the index lacks the traits of a function of the first batch")
 	}
 }
@@ -64,7 +64,7 @@ func TestDefinitionsAreLoadedAfterTimeouts(t *testing.T) {
 		return err == nil
 	})
 	const expected = readsUnreplicatedData | changesSettings | namesMinLSN | readsReplicaState
-	if found := cache.getIndex(1).getTraits(statement.AppendWords(nil, "large")); found&expected != expected {
+	if found := cache.getIndex(1).getEffects(statement.AppendWords(nil, "large")); found&expected != expected {
 		t.Errorf("the large view has the traits %b, expected at least %b", found, expected)
 	}
 }

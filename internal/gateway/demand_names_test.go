@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestFunctionOfAnyNameKeepsItsDemandBesideAHandler(t *testing.T) {
+func TestFunctionOfAnyNameKeepsItsRequirementBesideAHandler(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	names := []string{"get_café", "get_статус", "残高", "get$1", `"total (v2)"`, "é1"}
@@ -34,7 +34,7 @@ func TestFunctionOfAnyNameKeepsItsDemandBesideAHandler(t *testing.T) {
 	client.expectInBothProtocols("SELECT WHERE trouv\xe9() < 0", "!72000 I")
 }
 
-func TestOnlyTheReadersOfAViewMeetItsDemand(t *testing.T) {
+func TestOnlyTheReadersOfAViewMeetItsRequirement(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION sum_exactly() RETURNS bigint LANGUAGE sql STABLE PARALLEL SAFE SET slipstream.max_staleness = 0 AS 'SELECT sum(value) FROM counter';
@@ -55,7 +55,7 @@ func TestOnlyTheReadersOfAViewMeetItsDemand(t *testing.T) {
 	testsupport.ExpectKnownIssue(t, "A column can inherit the demand of a view with its name", "72000", refusal)
 }
 
-func TestDemandTakesABinaryParameterOfAnotherType(t *testing.T) {
+func TestRequirementTakesABinaryParameterOfAnotherType(t *testing.T) {
 	t.Parallel()
 	client := startReplica(t).connect(noWaitKeywords)
 	for _, step := range []struct {
@@ -73,7 +73,7 @@ func TestDemandTakesABinaryParameterOfAnotherType(t *testing.T) {
 	}
 }
 
-func TestCallWithoutParenthesisKeepsItsDemandBesideAHandler(t *testing.T) {
+func TestCallWithoutParenthesisKeepsItsRequirementBesideAHandler(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	const read, handler = "BEGIN SET LOCAL slipstream.max_staleness = 0; RETURN 1 / ((TABLE counter) - 1);", "EXCEPTION WHEN division_by_zero THEN RETURN 0;"
@@ -94,7 +94,7 @@ func TestCallWithoutParenthesisKeepsItsDemandBesideAHandler(t *testing.T) {
 	testsupport.ExpectKnownIssue(t, "A handler erases the demand of a function that is not called by name", `got "I"`, staleRead)
 }
 
-func TestUntracedComputedSQLNeedNotMeetUnrelatedDemands(t *testing.T) {
+func TestUntracedComputedSQLNeedNotMeetUnrelatedRequirements(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION divide() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'SELECT 1 / (value - 1) FROM counter';

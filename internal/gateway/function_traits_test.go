@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestTransactionMeetsTheSessionDemandOfItsFirstCall(t *testing.T) {
+func TestTransactionMeetsTheSessionRequirementOfItsFirstCall(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET slipstream.max_staleness = 0; END'")
@@ -43,7 +43,7 @@ func TestWordThatIsNoCommandAllowsRepetition(t *testing.T) {
 	client.expect("SELECT WHERE run_latest('FETCH unrelated') < 0", "!72000 I")
 }
 
-func TestHandlerRequiresOnlyADemandThatWasAssigned(t *testing.T) {
+func TestHandlerRequiresOnlyARequirementThatWasAssigned(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION find_item(lsn text, id int, OUT result int) LANGUAGE plpgsql AS $$ BEGIN
@@ -114,7 +114,7 @@ func TestTraceOmitsTheValuesOfParameters(t *testing.T) {
 	client.expect("SELECT run_query('EXECUTE parsed')", "!55000 I")
 }
 
-func TestCallerCannotEraseTheDemandOfAHelper(t *testing.T) {
+func TestCallerCannotEraseTheRequirementOfAHelper(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL slipstream.max_staleness = 0; END';

@@ -66,7 +66,7 @@ func (s *session) checkFields(fields *pgwire.FieldReader, names ...[]byte) bool 
 }
 
 // handleQuery runs the statements of a simple query one at a time, because each can end the
-// transaction or change the demand of the next.
+// transaction or change the requirement of the next.
 func (s *session) handleQuery(fields *pgwire.FieldReader) {
 	sql := string(fields.ReadCString())
 	fields.IsMalformed = fields.IsMalformed || len(fields.Rest) > 0
@@ -237,7 +237,7 @@ func isSingleExecution(message, unread []byte) bool {
 	for message[0] != 'S' {
 		if message[0] == 'B' {
 			var buffer [16]statement.TokenHash
-			if bindCount++; builtinTraits.getTraits(statement.AppendWords(buffer[:0], message))&dependsOnTransaction != 0 {
+			if bindCount++; builtinEffects.getEffects(statement.AppendWords(buffer[:0], message))&dependsOnTransaction != 0 {
 				return false
 			}
 		}
@@ -330,19 +330,19 @@ func (s *session) handleBind(message []byte, fields *pgwire.FieldReader) {
 }
 
 // addArgumentWords returns the statement of a portal. If it may use its arguments as SQL or as the name
-// of a demand's setting, that is a copy which also has their words.
+// of a requirement's setting, that is a copy which also has their words.
 func (s *session) addArgumentWords(bound portal, arguments []byte) *preparedStatement {
 	index := s.server.definitions.getIndex(0)
 	if index == nil {
 		return bound.prepared
 	}
-	found := index.getTraits(bound.prepared.Words)
+	found := index.getEffects(bound.prepared.Words)
 	if found&changesSettings == 0 {
 		return bound.prepared
 	}
 	words := s.dialect.ListWords(string(arguments[:min(len(arguments), maxScannedArgumentSize)]))
 	extended := *bound.prepared
-	if extended.Assignments = bound.assignments; found&computesSQL != 0 || namesDemandSetting(words) {
+	if extended.Assignments = bound.assignments; found&computesSQL != 0 || namesRequirementSetting(words) {
 		extended.Words = slices.Concat(extended.Words, words)
 		extended.CodeCommands |= statement.FindPossibleCommands(words)
 	}

@@ -38,7 +38,7 @@ func TestSetRoleSeesMembershipsThatFollowBegin(t *testing.T) {
 	}
 }
 
-func TestLaterDemandChecksTheRoleAgain(t *testing.T) {
+func TestLaterRequirementChecksTheRoleAgain(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE ROLE tenant")
@@ -53,7 +53,7 @@ func TestLaterDemandChecksTheRoleAgain(t *testing.T) {
 	}
 }
 
-func TestLaterDemandChecksParameterTypesInEveryProtocol(t *testing.T) {
+func TestLaterRequirementChecksParameterTypesInEveryProtocol(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE TABLE task AS SELECT 1 AS id, date '2030-01-01' AS changed, date '2030-01-01' AS unchanged")

@@ -41,7 +41,7 @@ func TestRevocationWaitsForTheRestOfItsCommit(t *testing.T) {
 	client := r.connect(longWaitKeywords)
 	const privilegeSQL = "SELECT has_table_privilege('item', 'SELECT')"
 	revokePrivilege := func() {
-		r.publisher.RecordAdditions([]change.VisibilityChange{{Names: []string{"item"}, IsRevocation: true}})
+		r.publisher.RecordVisibilityChanges([]change.VisibilityChange{{Names: []string{"item"}, IsRevocation: true}})
 		r.exec("REVOKE SELECT ON item FROM reader")
 	}
 	for sql, expected := range map[string]string{privilegeSQL: "t I", "PREPARE listing AS TABLE item": "I"} {
@@ -64,7 +64,7 @@ func TestSystemUserInParallelWorker(t *testing.T) {
 	}
 }
 
-func TestLaterDemandChecksARoleOfAnyOrigin(t *testing.T) {
+func TestLaterRequirementChecksARoleOfAnyOrigin(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE ROLE tenant")
@@ -86,7 +86,7 @@ func TestLaterDemandChecksARoleOfAnyOrigin(t *testing.T) {
 	}
 }
 
-func TestFetchInAFunctionHasTheDemandsOfItsCursor(t *testing.T) {
+func TestFetchInAFunctionHasTheRequirementsOfItsCursor(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION read_fresh() RETURNS int LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS $$BEGIN RETURN (TABLE counter); END$$;

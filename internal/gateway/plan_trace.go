@@ -19,10 +19,10 @@ var errHiddenTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: untracedQueryMessage + "it also sets client_min_messages",
 	Hint:    "Set client_min_messages in a statement of its own."}
 
-// tracedTraits are those of the queries that need queuePlanTracing.
-const tracedTraits = readsUnreplicatedData | computesSQL | hasUnknownPlan | usesNotifications
+// tracedEffects are those of the queries that need queuePlanTracing.
+const tracedEffects = readsUnreplicatedData | computesSQL | hasUnknownPlan | usesNotifications
 
-var transactionColumnMarks = map[statement.TokenHash]bool{getNameWord(transactionColumnWord): true}
+var transactionColumnTokens = map[statement.TokenHash]bool{getNameWord(transactionColumnWord): true}
 
 // queuePlanTracing makes the store report the statement's new query trees, and its LISTEN and NOTIFY commands. Nothing else
 // tells a system column from an alias or a variable of the same name, in functions too, or shows the objects of computed SQL.
@@ -38,7 +38,7 @@ func (s *session) queuePlanTracing(found statementEffects) {
 		s.queueConversionCheck()
 	}
 	s.backend.queueRowQuery("SELECT slipstream.trace_plans()", func([]string) { s.planTrace.HasPlans = false })
-	if found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(s.block.Load().latestWords, transactionColumnMarks) {
+	if found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(s.block.Load().latestWords, transactionColumnTokens) {
 		s.backend.queueRowQuery("SELECT slipstream.print_plans()", func([]string) { s.planTrace.HasPlans = true })
 	}
 	// The conversion of a tree, which has the names of all columns and the SQL of its context, would raise an error inside the user's function.
@@ -53,7 +53,7 @@ func (s *session) queuePlanTracing(found statementEffects) {
 
 // finishPlanTracing follows each query.
 func (s *session) finishPlanTracing() {
-	if s.block.Load().preparedTraits&tracedTraits != 0 {
+	if s.block.Load().preparedEffects&tracedEffects != 0 {
 		s.backend.queueRowQuery(endTraceSQL, func([]string) { s.planTrace.HiddenSeverityCount = 0 })
 	}
 }
@@ -61,7 +61,7 @@ func (s *session) finishPlanTracing() {
 // consumeTraceNotice consumes a notice of size bytes if it results from queuePlanTracing, and fails the group
 // if the notice shows something that a replica refuses. body may be a prefix.
 func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
-	if current := s.block.Load(); current == nil || current.traits&tracedTraits == 0 {
+	if current := s.block.Load(); current == nil || current.effects&tracedEffects == 0 {
 		return false
 	}
 	severity, _ := pgwire.FindErrorField(body, 'V')
@@ -85,8 +85,8 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 		}
 		traceContext, _ := pgwire.FindErrorField(body, 'W')
 		traceContext = bytes.Clone(traceContext) // consumeResponse can overwrite body.
-		if s.consumeResponse(size, scanner.Scan); scanner.IsUtility && s.backend.demands != nil {
-			s.backend.demands.addTracedCommand(string(traceContext))
+		if s.consumeResponse(size, scanner.Scan); scanner.IsUtility && s.backend.requirements != nil {
+			s.backend.requirements.addTracedCommand(string(traceContext))
 		}
 		if scanner.ResetsIsolation && s.checksSnapshot {
 			s.fail(errIsolationChanged)

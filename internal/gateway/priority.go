@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"slipstream/internal/notify"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -49,7 +49,7 @@ func (m *priorityMonitor) listBusyProcesses() (processIDs []int) {
 			continue
 		}
 		processID := int(open.backend.processID)
-		cpuTime := processors.ReadCPUTime(processID)
+		cpuTime := scheduling.ReadCPUTime(processID)
 		startCPUTime, isKnown := m.startCPUTimes[current]
 		if !isKnown {
 			startCPUTime = cpuTime
@@ -75,7 +75,7 @@ func (m *priorityMonitor) lowerPriorities(processIDs []int) {
 	for _, processID := range processIDs {
 		var err error
 		if !m.loweredProcesses[processID] {
-			err = processors.LowerPriority(processID)
+			err = scheduling.LowerPriority(processID)
 		}
 		if errors.Is(err, syscall.EAGAIN) {
 			continue // The next period tries again.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/testsupport"
 )
 
@@ -22,7 +22,7 @@ func hasLowPriority(t *testing.T, processID int) bool {
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, processID)
 	testsupport.RequireNoError(t, err)
 	group, err := os.ReadFile(fmt.Sprintf("/proc/%d/autogroup", processID))
-	return priority < own && (err != nil || strings.HasSuffix(string(group), fmt.Sprintf("nice %d\n", processors.LowPriorityNiceIncrement)))
+	return priority < own && (err != nil || strings.HasSuffix(string(group), fmt.Sprintf("nice %d\n", scheduling.LowPriorityNiceIncrement)))
 }
 
 func TestOnlyLongQueriesOfClientsLoseCPUPriority(t *testing.T) {

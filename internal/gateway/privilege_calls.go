@@ -24,12 +24,12 @@ var sessionRoleNodePattern = regexp.MustCompile(`^(?:\{FUNCEXPR :funcid (?:40[67
 // informationSchemaCalls stands for the calls by which the views of information_schema select their rows.
 const informationSchemaCalls = "has_table_privilege(oid, name), has_function_privilege(oid, name), has_schema_privilege(oid, name)"
 
-// addPrivilegeMarks adds the marks of the calls of privilege functions in text.
-func (b *definitionBody) addPrivilegeMarks(text string) {
-	b.words = append(b.words, statement.ListPrivilegeMarks(text, statement.AppendWords(nil, text))...)
+// addPrivilegeTokens adds the marks of the calls of privilege functions in text.
+func (b *definitionBody) addPrivilegeTokens(text string) {
+	b.words = append(b.words, statement.ListPrivilegeTokens(text, statement.AppendWords(nil, text))...)
 }
 
-// deparsePrivilegeCall takes a function's name and the start of its call's node in a stored query tree. It returns a call for statement.ListPrivilegeMarks.
+// deparsePrivilegeCall takes a function's name and the start of its call's node in a stored query tree. It returns a call for statement.ListPrivilegeTokens.
 func deparsePrivilegeCall(call string) string {
 	name, node, _ := strings.Cut(call, " ")
 	_, node, _ = strings.Cut(node, " :args (")
@@ -87,7 +87,7 @@ func deparseArgument(node string) string {
 // findPrivilegeCalls reports whether queries with words can ask about the changed privileges, for their session's role or for another.
 func (g definitionGraph) findPrivilegeCalls(words []statement.TokenHash, changed *change.PrivilegeChange) (hasOwnRole, hasOtherRole bool) {
 	canPass := func(hasOtherRole bool, kind statement.PrivilegeArgumentKind, names []string) bool {
-		return g.canReach(words, statement.PrivilegeArgument{Class: changed.Class, HasOtherRole: hasOtherRole, Kind: kind}.ListMarks(names))
+		return g.canReach(words, statement.PrivilegeArgument{Class: changed.Class, HasOtherRole: hasOtherRole, Kind: kind}.ListTokens(names))
 	}
 	canAsk := func(hasOtherRole bool) bool {
 		return canPass(hasOtherRole, statement.ArgumentPrivilege, changed.Privileges) && canPass(hasOtherRole, statement.ArgumentObject, changed.ObjectNames)

@@ -26,7 +26,7 @@ const demandingFunctionsSQL = `
 	CREATE FUNCTION look_up_after_or_zero(lsn text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN look_up_after(lsn); EXCEPTION WHEN no_data_found THEN RETURN 0; END';
 	CREATE VIEW looked_up AS SELECT look_up() FROM set_config('slipstream.max_staleness', '0', true)`
 
-func TestDemandOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
+func TestRequirementOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(demandingFunctionsSQL)
@@ -52,7 +52,7 @@ func TestDemandOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
 	r.expectNextCounter(client, " I", &pgproto3.Query{String: "BEGIN; DECLARE c CURSOR FOR SELECT read_latest(); SELECT; FETCH c; COMMIT"})
 }
 
-func TestOnlyADemandThatIsRaisedCausesARefusal(t *testing.T) {
+func TestOnlyARequirementThatIsRaisedCausesARefusal(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(demandingFunctionsSQL)
@@ -80,7 +80,7 @@ func TestOnlyADemandThatIsRaisedCausesARefusal(t *testing.T) {
 	}
 }
 
-func TestLaterDemandCountsFromItsStatement(t *testing.T) {
+func TestLaterRequirementCountsFromItsStatement(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE FUNCTION read_recent() RETURNS int LANGUAGE sql SET slipstream.max_staleness = '1s' AS 'TABLE counter'")
@@ -92,7 +92,7 @@ func TestLaterDemandCountsFromItsStatement(t *testing.T) {
 	bySetting.expect("SET LOCAL slipstream.max_staleness = '1s'; "+readCounter, "!72000 E")
 	byFunction.expect("SELECT WHERE read_recent() < 0", "!72000 E")
 
-	// A demand that the snapshot has met stays met, also for a transaction that imports it.
+	// A requirement that the snapshot has met stays met, also for a transaction that imports it.
 	exporter.expect("SET LOCAL slipstream.max_staleness = '1s'; SELECT read_recent()", "1 T")
 	r.connect("slipstream.max_staleness=0").expect("BEGIN; SET TRANSACTION SNAPSHOT '"+snapshotID+"'; "+readCounter, "1 T")
 }
@@ -120,7 +120,7 @@ func TestDefaultStalenessAppliesExactlyWhileNoneIsStated(t *testing.T) {
 	client.expect("SHOW slipstream.max_staleness; SELECT current_setting('slipstream.max_staleness') || '.'", "off 2s. I")
 }
 
-func TestSeparateParseMeetsTheDemand(t *testing.T) {
+func TestSeparateParseMeetsTheRequirement(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define("CREATE TABLE shipment AS SELECT date '2030-01-01' AS due, date '2030-01-01' AS sent, 1 AS id")
@@ -150,7 +150,7 @@ func TestSeparateParseMeetsTheDemand(t *testing.T) {
 	client.expectGroup("!72000 I", bind("changed", "2030-01-01 12:00"), &pgproto3.Execute{})
 }
 
-// A pgx batch prepares its queries before it states their demand.
+// A pgx batch prepares its queries before it states their requirement.
 func TestFailedParseIsRepeatedOnTheNewestDefinitions(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
@@ -163,7 +163,7 @@ func TestFailedParseIsRepeatedOnTheNewestDefinitions(t *testing.T) {
 	client.expect("EXECUTE first; EXECUTE second", "1 {1} I")
 }
 
-func TestSetRoleMeetsTheDemand(t *testing.T) {
+func TestSetRoleMeetsTheRequirement(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	client := r.connect(longWaitKeywords, "slipstream.max_staleness=0")
@@ -181,7 +181,7 @@ func TestSetRoleMeetsTheDemand(t *testing.T) {
 	client.expect("RESET ROLE; "+readCounter, "1 I")
 }
 
-func TestSessionDemandUnderALocalValueAppliesAfterTheCommit(t *testing.T) {
+func TestSessionRequirementUnderALocalValueAppliesAfterTheCommit(t *testing.T) {
 	t.Parallel()
 	client := startReplica(t).connect(noWaitKeywords)
 	client.expect("DO $$ BEGIN SET slipstream.min_lsn = 'F/0'; SET LOCAL slipstream.min_lsn = '0/0'; END $$", "I")

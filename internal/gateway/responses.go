@@ -217,7 +217,7 @@ func (s *session) relayNotice(pending *request, body []byte, size int) {
 	s.transferResponse(size, isForwarded)
 	lease := s.block.Load().getLease()
 	mayRepeat := s.attempt.state == attemptRepeatable && lease != nil &&
-		(lease.IsOutdated() || pending.demands != nil && lease.CheckDemand(pending.demands.afterError, s.getStatementStart()) != nil)
+		(lease.IsOutdated() || pending.requirements != nil && lease.CheckRequirement(pending.requirements.afterError, s.getStatementStart()) != nil)
 	if isForwarded && !mayRepeat && !s.mayResetIsolation() {
 		s.flushClient()
 	}
@@ -258,8 +258,8 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	s.noteGuardError(code, body)
 	s.checkPrivilegeError(string(code))
-	if constraint, _ := pgwire.FindErrorField(body, 'n'); pending.demands != nil && string(constraint) != guardConstraint && !s.hasError {
-		s.checkFailedQuery(pending.demands, string(code), body)
+	if constraint, _ := pgwire.FindErrorField(body, 'n'); pending.requirements != nil && string(constraint) != guardConstraint && !s.hasError {
+		s.checkFailedQuery(pending.requirements, string(code), body)
 	}
 	if s.check(s.login.explainRoleError(body)) {
 		s.errorCode = string(code)

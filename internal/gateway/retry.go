@@ -29,9 +29,9 @@ const (
 type readAttempt struct {
 	state    attemptState
 	conflict conflict
-	// failedDemands belongs to the statement that caused conflictDemand.
-	failedDemands *queryDemands
-	prologue      []command
+	// failedRequirements belongs to the statement that caused conflictRequirement.
+	failedRequirements *queryRequirements
+	prologue           []command
 	// requestIndex and outputIndex locate the attempt in the backend's queue.
 	requestIndex, outputIndex int
 	requests                  []request
@@ -87,7 +87,7 @@ func (s *session) reserveAttemptMemory(size int) bool {
 		return true
 	}
 	// A repetition is one write, during which nobody reads the trace of a large Parse.
-	if s.block.Load().traits&tracedTraits != 0 && len(a.output) > 0 && size-len(a.output) > maxQueuedBytes ||
+	if s.block.Load().effects&tracedEffects != 0 && len(a.output) > 0 && size-len(a.output) > maxQueuedBytes ||
 		!s.server.largeAttempts.TryAcquire(int64(size-a.reservedBytes)) {
 		return false
 	}
@@ -124,7 +124,7 @@ func canRepeatRequests(requests []request) bool {
 
 // repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets demand.
 // wait is optional, and runs in between while the session has no block.
-func (s *session) repeatAttempt(demand snapshot.FreshnessRequirement, wait func()) bool {
+func (s *session) repeatAttempt(requirement snapshot.FreshnessRequirement, wait func()) bool {
 	a, b, previous := &s.attempt, &s.backend, s.block.Load()
 	a.state, s.hasError, b.values, b.unreportedStatements = attemptFinal, false, nil, nil
 	s.clientOutput, s.withheldCompletion = s.clientOutput[:a.clientOutputIndex], s.withheldCompletion[:0]
@@ -140,7 +140,7 @@ func (s *session) repeatAttempt(demand snapshot.FreshnessRequirement, wait func(
 	if wait != nil && !s.hasError {
 		wait()
 	}
-	if s.hasError || !s.reopenBlock(previous, demand) {
+	if s.hasError || !s.reopenBlock(previous, requirement) {
 		return false
 	}
 	b.requests, b.output = append(b.requests, a.requests...), append(b.output, a.output...)
@@ -149,18 +149,18 @@ func (s *session) repeatAttempt(demand snapshot.FreshnessRequirement, wait func(
 			s.setStatement(repeated.statementName, repeated.nextStatement)
 		}
 	}
-	if previous.preparedTraits&tracedTraits == 0 {
-		s.finishPlanTracing() // addGainedTraits may have started a trace.
+	if previous.preparedEffects&tracedEffects == 0 {
+		s.finishPlanTracing() // addGainedEffects may have started a trace.
 	}
 	return true
 }
 
 // reopenBlock opens the successor of the block previous for a repeated attempt.
-func (s *session) reopenBlock(previous *block, demand snapshot.FreshnessRequirement) bool {
+func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessRequirement) bool {
 	if previous.lease == nil {
 		s.ensureBlock()
-	} else if s.confirmMinPosition(&demand) {
-		s.beginRead(demand)
+	} else if s.confirmMinPosition(&requirement) {
+		s.beginRead(requirement)
 	}
 	if s.hasError {
 		return false
@@ -171,36 +171,36 @@ func (s *session) reopenBlock(previous *block, demand snapshot.FreshnessRequirem
 	}
 	// The recorded requests lack what the new definitions may need.
 	query := &statement.Statement{Words: current.latestWords}
-	found := s.findTraits(query)
-	hasGainedTraits := found&^(previous.traits|dependsOnTransaction|demandTraits) != 0
-	if current.traits |= found; s.hasError || hasGainedTraits && !s.addGainedTraits(query, found) {
+	found := s.findEffects(query)
+	hasGainedEffects := found&^(previous.effects|dependsOnTransaction|requirementEffects) != 0
+	if current.effects |= found; s.hasError || hasGainedEffects && !s.addGainedEffects(query, found) {
 		return s.check(errChangedDefinition)
 	}
-	if demands := s.noteQueryDemands(query, found); demands != nil && !slices.Equal(demands.counted, s.definitionIndex.demands) {
-		demands.required.Raise(demands.expected)
+	if requirements := s.noteQueryRequirements(query, found); requirements != nil && !slices.Equal(requirements.counted, s.definitionIndex.requirements) {
+		requirements.required.Raise(requirements.expected)
 	}
 	return true
 }
 
-// addGainedTraits precedes the repetition of a query whose new definitions have the traits found. It reports false
+// addGainedEffects precedes the repetition of a query whose new definitions have the effects found. It reports false
 // if they imply lasting effects, or if the attempt is too large for a trace or does not end with the verification of checkEffects.
-func (s *session) addGainedTraits(query *statement.Statement, found statementEffects) bool {
+func (s *session) addGainedEffects(query *statement.Statement, found statementEffects) bool {
 	a, current := &s.attempt, s.block.Load()
 	if found&(preparesStatement|movesCursor) != 0 || len(a.output) > maxQueuedBytes ||
-		!slices.ContainsFunc(a.requests, func(sent request) bool { return sent.precedesDemandCheck }) {
+		!slices.ContainsFunc(a.requests, func(sent request) bool { return sent.precedesRequirementCheck }) {
 		return false
 	}
-	current.latestTraits |= found
+	current.latestEffects |= found
 	current.readsDefinitions = current.readsDefinitions || found&readsDefinitions != 0
 	s.noteResolutionChanges(query, nil)
-	if demands := s.noteQueryDemands(query, found); demands != nil {
-		if !slices.Equal(demands.counted, s.definitionIndex.demands) {
-			demands.required.Raise(demands.possible)
+	if requirements := s.noteQueryRequirements(query, found); requirements != nil {
+		if !slices.Equal(requirements.counted, s.definitionIndex.requirements) {
+			requirements.required.Raise(requirements.possible)
 		}
 		for index := range a.requests {
-			a.requests[index].demands = cmp.Or(a.requests[index].demands, demands)
+			a.requests[index].requirements = cmp.Or(a.requests[index].requirements, requirements)
 		}
 	}
-	s.prepareForTraits(found)
+	s.prepareForEffects(found)
 	return !s.hasError
 }

@@ -43,8 +43,8 @@ const (
 	conflictNone conflict = iota
 	conflictSchemaChange
 	conflictTableCopy
-	// conflictDemand is an error on a snapshot that may miss a demand of the statement.
-	conflictDemand
+	// conflictRequirement is an error on a snapshot that may miss a requirement of the statement.
+	conflictRequirement
 )
 
 // InterruptReader ends the transaction of the client whose backend blocks apply. It returns false if no client has that backend.
@@ -85,7 +85,7 @@ type nameUsage struct {
 	cursorWords map[statement.TokenHash]bool
 	// hasFailedLookup is set by an error of class 42.
 	hasFailedLookup bool
-	// readsDefinitions is set if a query since the backend was last idle has that trait.
+	// readsDefinitions is set if a query since the backend was last idle has that effect.
 	readsDefinitions bool
 	// usesUnknownDefinition is set if computed SQL used a view or function that is newer than the published definitions.
 	usesUnknownDefinition bool
@@ -101,14 +101,14 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 	}
 	current := s.block.Load()
 	for _, word := range current.latestWords {
-		if graph := s.definitionIndex.graph; graph.byWord[word] != nil || graph.hasMark[word] {
+		if graph := s.definitionIndex.graph; graph.byWord[word] != nil || graph.hasToken[word] {
 			current.addEarlierWord(word)
 		}
 	}
 	if query.Command == statement.CommandDeclare || query.Command == statement.CommandDo {
 		current.addCursorWords(query.Words)
 	}
-	current.readsDefinitions = current.latestTraits&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
+	current.readsDefinitions = current.latestEffects&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
 	current.hasDifferentQueries = current.hasDifferentQueries || current.hasQuery && current.identifierHash != query.IdentifierHash
 	current.latestWords, current.identifierHash, current.hasQuery, current.areNamesChecked = query.Words, query.IdentifierHash, true, false
 }
@@ -132,18 +132,18 @@ func (b *block) addChangedName(name string) {
 	if b.changedWords == nil {
 		b.changedWords = map[statement.TokenHash]bool{}
 	}
-	b.changedWords[getNameMark(name)], b.areNamesChecked = true, false
+	b.changedWords[getNameToken(name)], b.areNamesChecked = true, false
 }
 
 // noteTracedDefinition records a view or function that the store has used in the current block, perhaps by a computed name.
 func (s *session) noteTracedDefinition(oid uint32) {
 	current := s.block.Load()
-	if demands := s.backend.demands; demands != nil {
-		demands.addTraits(s.definitionIndex.byOwner[oid]|current.latestTraits&hidesCalls, s.definitionIndex)
+	if requirements := s.backend.requirements; requirements != nil {
+		requirements.addEffects(s.definitionIndex.byOwner[oid]|current.latestEffects&hidesCalls, s.definitionIndex)
 	}
 	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
 		current.addEarlierWord(nodes[0].nameWord)
-		current.addEarlierWord(nodes[0].nameMark)
+		current.addEarlierWord(nodes[0].nameToken)
 	} else {
 		current.usesUnknownDefinition, current.areNamesChecked = true, false
 	}
@@ -153,7 +153,7 @@ func (s *session) noteTracedDefinition(oid uint32) {
 func (s *session) noteComputedNameError(code string) {
 	if current := s.block.Load(); current != nil && strings.HasPrefix(code, "42") {
 		current.hasFailedLookup, current.areNamesChecked = true, false
-		current.usesUnknownDefinition = current.usesUnknownDefinition || current.latestTraits&computesSQL != 0
+		current.usesUnknownDefinition = current.usesUnknownDefinition || current.latestEffects&computesSQL != 0
 	}
 }
 
@@ -167,7 +167,7 @@ func (s *session) checkChangedNames() {
 	for _, name := range current.lease.TakeChangedNames() {
 		current.addChangedName(name)
 	}
-	additions, hasBarrier := current.lease.TakeAdditions()
+	additions, hasBarrier := current.lease.TakeVisibilityChanges()
 	if hasBarrier && !current.hasBarrier || len(additions) > 0 {
 		current.additions, current.hasBarrier, current.areNamesChecked = append(current.additions, additions...), current.hasBarrier || hasBarrier, false
 		current.hasImplicitChange = current.hasImplicitChange || slices.ContainsFunc(additions, func(added change.VisibilityChange) bool { return added.IsImplicit })
@@ -181,13 +181,13 @@ func (s *session) checkChangedNames() {
 		words = append(words, word)
 	}
 	if current.hasImplicitChange {
-		if words = slices.AppendSeq(words, maps.Keys(current.cursorWords)); current.traits&computesSQL != 0 || current.hasFailedLookup {
+		if words = slices.AppendSeq(words, maps.Keys(current.cursorWords)); current.effects&computesSQL != 0 || current.hasFailedLookup {
 			current.addChangedName("")
 		}
 	}
 	s.addReachableAdditions(current, index.graph, words)
 	current.areNamesChecked = true
-	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&computesSQL != 0 && (current.latestTraits&hidesTrace != 0 || s.canConversionFail())
+	hasUnknownNames := current.usesUnknownDefinition || current.latestEffects&computesSQL != 0 && (current.latestEffects&hidesTrace != 0 || s.canConversionFail())
 	if current.readsDefinitions && current.hasBarrier || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}
@@ -263,8 +263,8 @@ func (s *session) resolveConflict() bool {
 	if a.state != attemptRepeatable || a.conflict == conflictNone || s.fatalError != nil {
 		return false
 	}
-	if a.conflict == conflictDemand {
-		return s.repeatFailedQuery(a.failedDemands)
+	if a.conflict == conflictRequirement {
+		return s.repeatFailedQuery(a.failedRequirements)
 	}
 	if s.block.Load().getLease() == nil {
 		return false
@@ -272,10 +272,10 @@ func (s *session) resolveConflict() bool {
 	if t.firstConflictAt.IsZero() {
 		t.firstConflictAt = time.Now()
 	}
-	demand, outdated := s.getDemand(s.server.DefaultMaxStaleness()), s.block.Load().lease
-	timeout, delay := max(demand.WaitTimeout, snapshot.MinBarrierWait), time.Duration(0)
+	requirement, outdated := s.getRequirement(s.server.DefaultMaxStaleness()), s.block.Load().lease
+	timeout, delay := max(requirement.WaitTimeout, snapshot.MinBarrierWait), time.Duration(0)
 	if a.conflict == conflictTableCopy {
-		timeout, delay = demand.WaitTimeout, copyPollInterval
+		timeout, delay = requirement.WaitTimeout, copyPollInterval
 	}
 	remaining := timeout - time.Since(t.firstConflictAt)
 	waitForSnapshot := func(ctx context.Context) error {
@@ -286,7 +286,7 @@ func (s *session) resolveConflict() bool {
 		}
 		return context.Cause(ctx)
 	}
-	return remaining > 0 && s.repeatAttempt(demand, func() {
+	return remaining > 0 && s.repeatAttempt(requirement, func() {
 		if err := s.runWait(waitForSnapshot); err != nil {
 			s.fail(convertError(err))
 		}

@@ -65,11 +65,11 @@ type session struct {
 	materializedCursors map[string]string
 	// areStatementsOutdated is set until refreshStatements has run.
 	areStatementsOutdated bool
-	// isRoleUnchecked is set if the role may have been assigned on definitions that missed the demand.
+	// isRoleUnchecked is set if the role may have been assigned on definitions that missed the requirement.
 	isRoleUnchecked bool
 	// roleAnalysis belongs to the latest statement that may have assigned the role.
 	roleAnalysis analysis
-	// definitionIndex is the one that findTraits has used last.
+	// definitionIndex is the one that findEffects has used last.
 	definitionIndex    *traitIndex
 	parameters         []reportedParameter
 	hasParameterReport bool
@@ -94,7 +94,7 @@ type session struct {
 	isFlushed bool
 	// mayReuseBlock is set if the group is known to execute one statement, with no argument such as 'now'.
 	mayReuseBlock bool
-	// waitedTime is how long the group has waited in vain in waitForDemand. It counts against later timeouts.
+	// waitedTime is how long the group has waited in vain in waitForRequirement. It counts against later timeouts.
 	waitedTime time.Duration
 	// idleTime is the time between the previous group and the current one.
 	idleTime time.Duration

@@ -14,8 +14,8 @@ const connectionCheckSetting = "client_connection_check_interval"
 // sessionSettings caches the values that the gateway's settings have in a session's backend.
 // The backend is the authority, which gives them PostgreSQL's scoping and rollback rules.
 type sessionSettings struct {
-	values settingValues
-	demand snapshot.FreshnessRequirement
+	values      settingValues
+	requirement snapshot.FreshnessRequirement
 	// isCurrent is cleared by anything that may have changed the backend's values.
 	isCurrent bool
 	// minPositionStatedAt follows the write behind demand.MinPosition.
@@ -24,17 +24,17 @@ type sessionSettings struct {
 
 // update stores values that were read from the backend.
 func (s *sessionSettings) update(values settingValues) *pgwire.Error {
-	var demand snapshot.FreshnessRequirement
+	var requirement snapshot.FreshnessRequirement
 	for index, name := range settingNames {
-		if err := applySetting(&demand, name, values[index]); err != nil {
+		if err := applySetting(&requirement, name, values[index]); err != nil {
 			s.isCurrent = false
 			return err
 		}
 	}
-	if demand.MinPosition != s.demand.MinPosition {
+	if requirement.MinPosition != s.requirement.MinPosition {
 		s.minPositionStatedAt = snapshot.Now()
 	}
-	s.values, s.demand, s.isCurrent = values, demand, true
+	s.values, s.requirement, s.isCurrent = values, requirement, true
 	return nil
 }
 
@@ -76,16 +76,16 @@ func (s *session) showSettings() (settingValues, bool) {
 	return settingValues(s.backend.takeValues(len(settingNames))), ok
 }
 
-// getDemand returns the demand of the current settings and statement, with defaultMaxStaleness unless the settings state one.
-func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.FreshnessRequirement {
-	demand := s.settings.demand
+// getRequirement returns the requirement of the current settings and statement, with defaultMaxStaleness unless the settings state one.
+func (s *session) getRequirement(defaultMaxStaleness time.Duration) snapshot.FreshnessRequirement {
+	requirement := s.settings.requirement
 	if s.settings.values[0] == unstatedStaleness {
-		demand.MaxStaleness = defaultMaxStaleness
+		requirement.MaxStaleness = defaultMaxStaleness
 	}
-	if demands := s.backend.demands; demands != nil {
-		demand.Raise(demands.required)
+	if requirements := s.backend.requirements; requirements != nil {
+		requirement.Raise(requirements.required)
 	}
-	return demand
+	return requirement
 }
 
 // appendSettingsRow appends the DataRow of a Setting or Session, whose body is given, with unstatedStaleness as clients see it.

@@ -17,7 +17,7 @@ func TestLaterCommandCannotEraseASetCommand(t *testing.T) {
 		CREATE FUNCTION assign(name text, value text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL %s TO %L', name, value); END $$`)
 	const refused, staleness = "!72000 I", "'slipstream.max_' || 'staleness'"
 	const restoreStaleness = "EXECUTE format('SET LOCAL slipstream.max_staleness = %L', '2h')"
-	callers := []struct{ demand, restoration, expected string }{
+	callers := []struct{ requirement, restoration, expected string }{
 		{"PERFORM require_latest()", restoreStaleness, refused},
 		{"PERFORM require_latest()", "PERFORM assign(" + staleness + ", '1h')", refused},
 		{"PERFORM require_latest()", "EXECUTE 'RESET ' || " + staleness, refused},
@@ -33,7 +33,7 @@ func TestLaterCommandCannotEraseASetCommand(t *testing.T) {
 		{"SET LOCAL slipstream.max_staleness = 0; IF true THEN RESET slipstream.max_staleness; END IF", "NULL", "I"},
 	}
 	for index, caller := range callers {
-		r.define(fmt.Sprintf("CREATE FUNCTION caller_%d(OUT result int) LANGUAGE plpgsql AS $$ BEGIN %s; result := (TABLE counter); %s; END $$", index, caller.demand, caller.restoration))
+		r.define(fmt.Sprintf("CREATE FUNCTION caller_%d(OUT result int) LANGUAGE plpgsql AS $$ BEGIN %s; result := (TABLE counter); %s; END $$", index, caller.requirement, caller.restoration))
 	}
 	r.define(`CREATE FUNCTION call_quietly() RETURNS int SET client_min_messages = error RETURN caller_0();
 		CREATE FUNCTION read_and_reset(OUT result int) LANGUAGE plpgsql AS $$ BEGIN

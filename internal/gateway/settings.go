@@ -82,24 +82,24 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 // applySetting validates one of the gateway's settings and stores it in demand.
-func applySetting(demand *snapshot.FreshnessRequirement, name, value string) *pgwire.Error {
+func applySetting(requirement *snapshot.FreshnessRequirement, name, value string) *pgwire.Error {
 	var err error
 	var hint string
 	switch name {
 	case maxStalenessSetting:
-		demand.MaxStaleness, err = ParseMaxStaleness(value)
+		requirement.MaxStaleness, err = ParseMaxStaleness(value)
 		hint = `Use a duration such as "500ms" or "2s", or "off".`
 	case minLSNSetting:
-		if demand.MinPosition = 0; value != "" {
-			demand.MinPosition, err = change.ParsePosition(value)
+		if requirement.MinPosition = 0; value != "" {
+			requirement.MinPosition, err = change.ParsePosition(value)
 		}
 		hint = `Use a value of pg_current_wal_insert_lsn() on the primary, such as "0/16B3748".`
 	case waitTimeoutSetting:
-		demand.WaitTimeout, err = parseDuration(value)
+		requirement.WaitTimeout, err = parseDuration(value)
 		hint = `Use a duration such as "500ms" or "2s".`
 	case confirmationSetting:
 		var isBoolean bool
-		if demand.NeedsConfirmation, isBoolean = booleanValues[statement.LowerASCII(value)]; !isBoolean {
+		if requirement.NeedsConfirmation, isBoolean = booleanValues[statement.LowerASCII(value)]; !isBoolean {
 			err = strconv.ErrSyntax
 		}
 		hint = `Use "on" or "off".`

@@ -15,7 +15,7 @@ import (
 const showSettings = "SHOW slipstream.max_staleness; SHOW slipstream.min_lsn; SHOW slipstream.wait_timeout"
 
 // Each script leaves a min_lsn in effect that no snapshot meets, or does not.
-func TestDemandFollowsTheScopeOfSettings(t *testing.T) {
+func TestRequirementFollowsTheScopeOfSettings(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.exec("CREATE FUNCTION demand(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', is_local); END $$")
@@ -87,7 +87,7 @@ func TestDemandFollowsTheScopeOfSettings(t *testing.T) {
 	r.connect().expect("BEGIN; SELECT demand(true); "+readCounter, "!72000 E")
 }
 
-func TestDemandBeforeTheFirstQueryChoosesTheSnapshot(t *testing.T) {
+func TestRequirementBeforeTheFirstQueryChoosesTheSnapshot(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	client := r.connect()

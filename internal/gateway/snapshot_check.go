@@ -31,7 +31,7 @@ type uncheckedResult struct {
 
 // noteUncheckedResponse precedes each response, of size bytes, to a query that a snapshot check follows.
 func (s *session) noteUncheckedResponse(size int) {
-	result, found := &s.uncheckedResult, s.block.Load().traits
+	result, found := &s.uncheckedResult, s.block.Load().effects
 	if !result.isStarted {
 		result.isStarted, result.isWithheld = true, found&changesSettings != 0
 	}
@@ -48,7 +48,7 @@ func (s *session) noteUncheckedResponse(size int) {
 
 // mayResetIsolation reports whether the pending result is from a block that names transaction_isolation and may change settings.
 func (s *session) mayResetIsolation() bool {
-	return s.uncheckedResult.isWithheld && s.block.Load().traits&namesIsolationLevel != 0
+	return s.uncheckedResult.isWithheld && s.block.Load().effects&namesIsolationLevel != 0
 }
 
 func (s *session) discardUncheckedResult() {
@@ -72,9 +72,9 @@ func (s *session) queueSnapshotCheck() {
 }
 
 // isCompletionBeforeCheck reports whether a response completes the result of the request at index,
-// and a check of the snapshot or of the demand follows that request.
+// and a check of the snapshot or of the requirement follows that request.
 func (s *session) isCompletionBeforeCheck(index int, responseType byte) bool {
-	return (responseType == 'C' || responseType == 's') && (s.backend.requests[index].precedesDemandCheck || s.precedesSnapshotCheck(index))
+	return (responseType == 'C' || responseType == 's') && (s.backend.requests[index].precedesRequirementCheck || s.precedesSnapshotCheck(index))
 }
 
 func (s *session) precedesSnapshotCheck(index int) bool {
@@ -89,7 +89,7 @@ func (s *session) finishSnapshotCheck(check *request, responseBody []byte) {
 		s.fail(errIsolationChanged)
 	}
 	s.uncheckedResult = uncheckedResult{}
-	if !check.precedesDemandCheck {
+	if !check.precedesRequirementCheck {
 		s.releaseCompletion()
 	}
 }

@@ -42,7 +42,7 @@ func (s *session) refreshStatements() bool {
 	s.backend.queueRowQuery(listStatementsSQL, func(values []string) {
 		name, isFromSQL, text := values[0], values[1] == "t", values[2]
 		if isFromSQL {
-			existing[name] = makeSQLStatement(statement.AppendNameMarks(s.dialect.ListWords(text), text), s.dialect.FindPreparedCommands(text), escapedNamePattern.MatchString(text))
+			existing[name] = makeSQLStatement(statement.AppendNameTokens(s.dialect.ListWords(text), text), s.dialect.FindPreparedCommands(text), escapedNamePattern.MatchString(text))
 		} else if parsed := s.statements.entries[name]; parsed != nil {
 			existing[name] = parsed
 		}

@@ -2,7 +2,7 @@ package gateway
 
 import "testing"
 
-func TestDemandOfAnInlinedFunctionHoldsBesideAHandler(t *testing.T) {
+func TestRequirementOfAnInlinedFunctionHoldsBesideAHandler(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION require_lsn(lsn text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('slipstream.min_lsn', lsn, true) $$;

@@ -8,7 +8,7 @@ import (
 )
 
 // statementEffects is the set of things that a statement may do, by itself or through the definitions that it names.
-// They are derived from its words. A trait that the statement does not really have costs only time.
+// They are derived from its words. An effect that the statement does not really have costs only time.
 type statementEffects uint64
 
 const (
@@ -48,33 +48,33 @@ const (
 	// restoresStaleness and restoresMinLSN are set if it may give that setting its earlier value again, and so erase a SET command.
 	restoresStaleness
 	restoresMinLSN
-	// firstNamedDemand and the next bits each stand for one element of traitIndex.demands that its words can reach.
-	firstNamedDemand
-	// firstCalledDemand is the same for paths on which a parenthesis follows the name of each function.
-	firstCalledDemand = firstNamedDemand << maxDemandCount
+	// firstNamedRequirement and the next bits each stand for one element of traitIndex.demands that its words can reach.
+	firstNamedRequirement
+	// firstCalledRequirement is the same for paths on which a parenthesis follows the name of each function.
+	firstCalledRequirement = firstNamedRequirement << maxRequirementCount
 
-	calledDemands = (1<<maxDemandCount - 1) * firstCalledDemand
-	demandTraits  = (1<<maxDemandCount-1)*firstNamedDemand | calledDemands | hidesCalls
-	// callTraits can cause a refusal, so a function's name has them only before a parenthesis.
-	callTraits = calledDemands | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction | restoresStaleness | restoresMinLSN
+	calledRequirements = (1<<maxRequirementCount - 1) * firstCalledRequirement
+	requirementEffects = (1<<maxRequirementCount-1)*firstNamedRequirement | calledRequirements | hidesCalls
+	// callEffects can cause a refusal, so a function's name has them only before a parenthesis.
+	callEffects = calledRequirements | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction | restoresStaleness | restoresMinLSN
 )
 
-// maxDemandCount fits into traits. Further demands are merged into the last.
-const maxDemandCount = 21
+// maxRequirementCount fits into effects. Further demands are merged into the last.
+const maxRequirementCount = 21
 
-// traitIndex holds the traits that a word gives a statement.
+// traitIndex holds the effects that a word gives a statement.
 type traitIndex struct {
 	byWord  map[statement.TokenHash]statementEffects
 	byOwner map[uint32]statementEffects
-	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
+	// global holds the effects of operators, casts and other definitions that a statement can use without a word.
 	global statementEffects
-	// encoded holds the callTraits of the names whose mark depends on the text's encoding.
-	encoded statementEffects
-	demands []definitionDemand
-	graph   definitionGraph
+	// encoded holds the callEffects of the names whose mark depends on the text's encoding.
+	encoded      statementEffects
+	requirements []definitionRequirement
+	graph        definitionGraph
 }
 
-var builtinTraits = makeTraitIndex(map[statementEffects]string{
+var builtinEffects = makeTraitIndex(map[statementEffects]string{
 	// A cast to a date or time type can evaluate 'now'.
 	dependsOnTransaction: `now today tomorrow yesterday transaction_timestamp age current_timestamp current_time current_date
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
@@ -107,7 +107,7 @@ func makeTraitIndex(wordLists map[statementEffects]string) *traitIndex {
 	return index
 }
 
-func (i *traitIndex) getTraits(words []statement.TokenHash) statementEffects {
+func (i *traitIndex) getEffects(words []statement.TokenHash) statementEffects {
 	found := i.global
 	for _, word := range words {
 		found |= i.byWord[word]
@@ -115,22 +115,22 @@ func (i *traitIndex) getTraits(words []statement.TokenHash) statementEffects {
 	return found
 }
 
-// getRelationTraits returns the callTraits of the relations that computed SQL can read by one of words.
-func (i *traitIndex) getRelationTraits(words []statement.TokenHash) (found statementEffects) {
+// getRelationEffects returns the callEffects of the relations that computed SQL can read by one of words.
+func (i *traitIndex) getRelationEffects(words []statement.TokenHash) (found statementEffects) {
 	for _, word := range words {
 		found |= i.byWord[word.ToRelation()]
 	}
 	return found
 }
 
-// hasDefinitionWithTrait reports whether words get trait from a definition, and not only as built-in names.
+// hasDefinitionWithTrait reports whether words get effect from a definition, and not only as built-in names.
 func (i *traitIndex) hasDefinitionWithTrait(words []statement.TokenHash, trait statementEffects) bool {
 	return i.global&trait != 0 ||
 		slices.ContainsFunc(words, func(word statement.TokenHash) bool { return i.byWord[word]&trait != 0 && i.graph.byWord[word] != nil })
 }
 
-func getCommandTraits(commands statement.CodeCommands) (found statementEffects) {
-	for command, trait := range commandTraits {
+func getCommandEffects(commands statement.CodeCommands) (found statementEffects) {
+	for command, trait := range commandEffects {
 		if commands&command != 0 {
 			found |= trait
 		}
@@ -138,7 +138,7 @@ func getCommandTraits(commands statement.CodeCommands) (found statementEffects) 
 	return found
 }
 
-var commandTraits = map[statement.CodeCommands]statementEffects{
+var commandEffects = map[statement.CodeCommands]statementEffects{
 	statement.PreparesStatement: preparesStatement | changesSettings,
 	statement.MovesCursor:       movesCursor,
 	statement.RunsDirectly:      runsCommandDirectly,
@@ -162,46 +162,46 @@ func (s *session) loadDefinitionIndex() bool {
 	return true
 }
 
-// findTraits returns the traits of a query, and updates s.definitionIndex.
-func (s *session) findTraits(query *statement.Statement) statementEffects {
+// findEffects returns the effects of a query, and updates s.definitionIndex.
+func (s *session) findEffects(query *statement.Statement) statementEffects {
 	if !s.loadDefinitionIndex() || s.evaluatesNothing(query) {
 		return 0
 	}
-	found := s.definitionIndex.getTraits(query.Words)
-	if encoded := s.definitionIndex.encoded; encoded != 0 && slices.Contains(query.Words, statement.NonASCIIMark) && s.hasOtherEncoding() {
+	found := s.definitionIndex.getEffects(query.Words)
+	if encoded := s.definitionIndex.encoded; encoded != 0 && slices.Contains(query.Words, statement.NonASCIIToken) && s.hasOtherEncoding() {
 		found |= encoded
 	}
 	if query.HidesNames {
 		found |= computesSQL | changesSettings | hasUnknownPlan
 	}
 	if query.Command == statement.CommandDo || found&computesSQL != 0 {
-		found |= sourceTraits.getTraits(query.Words) | getCommandTraits(query.CodeCommands)
+		found |= sourceEffects.getEffects(query.Words) | getCommandEffects(query.CodeCommands)
 	}
 	if found&computesSQL != 0 {
-		found |= s.definitionIndex.getRelationTraits(query.Words)
+		found |= s.definitionIndex.getRelationEffects(query.Words)
 	}
 	if query.Command == statement.CommandDo {
-		found |= restoringTraits.getTraits(query.Words)
+		found |= restoringEffects.getEffects(query.Words)
 	}
 	if query.Command == statement.CommandDo || len(query.Assignments) > 0 {
-		found |= inlineCodeTraits.getTraits(query.Words)
+		found |= inlineCodeEffects.getEffects(query.Words)
 	}
 	if found&computesSQL == 0 {
-		found = s.definitionIndex.refineStaticTraits(query, found)
+		found = s.definitionIndex.refineStaticEffects(query, found)
 	}
 	if found&hidesCalls != 0 && found&callsDeniedFunction != 0 {
 		found |= hasUnknownPlan // The trace tells it from its overloads.
 	}
 	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
-		found |= current.traits // Any earlier query may have opened the cursor.
+		found |= current.effects // Any earlier query may have opened the cursor.
 	} else if found&movesCursor != 0 && current.hasTransactionSnapshot() {
-		found |= current.traits & (demandTraits | changesSettings)
+		found |= current.effects & (requirementEffects | changesSettings)
 	}
 	return found
 }
 
-// refineStaticTraits adjusts the traits found of a query that computes no SQL.
-func (i *traitIndex) refineStaticTraits(query *statement.Statement, found statementEffects) statementEffects {
+// refineStaticEffects adjusts the effects found of a query that computes no SQL.
+func (i *traitIndex) refineStaticEffects(query *statement.Statement, found statementEffects) statementEffects {
 	if found &^= hasUnknownPlan; found&runsCommandDirectly == 0 {
 		found &^= preparesStatement | movesCursor
 	}
@@ -218,11 +218,11 @@ func (s *session) evaluatesNothing(query *statement.Statement) bool {
 	return query.Command == statement.CommandPrepare || query.Command == statement.CommandFetch && s.isHeldCursor(query.Name)
 }
 
-// prepareForTraits queues what must precede the planning of a query in the current block, once for each statement.
-func (s *session) prepareForTraits(found statementEffects) {
+// prepareForEffects queues what must precede the planning of a query in the current block, once for each statement.
+func (s *session) prepareForEffects(found statementEffects) {
 	current := s.block.Load()
-	added := found &^ current.preparedTraits
-	current.preparedTraits |= found
+	added := found &^ current.preparedEffects
+	current.preparedEffects |= found
 	if found&hidesCalls != 0 && found&callsMissingFunction != 0 { // A failed lookup leaves no trace.
 		s.fail(errUnavailableFunction)
 		return
@@ -236,7 +236,7 @@ func (s *session) prepareForTraits(found statementEffects) {
 	if added&needsCustomPlan != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL plan_cache_mode = force_custom_plan"}, responseDiscard)
 	}
-	if added&tracedTraits != 0 {
+	if added&tracedEffects != 0 {
 		s.queuePlanTracing(found)
 	}
 }

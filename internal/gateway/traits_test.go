@@ -98,7 +98,7 @@ func TestSettingThatAViewChangesHasItsUsualScope(t *testing.T) {
 	}
 }
 
-func TestDemandInsideTheReadingStatementIsMet(t *testing.T) {
+func TestRequirementInsideTheReadingStatementIsMet(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.exec(`SET ROLE reader;

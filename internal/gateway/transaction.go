@@ -114,7 +114,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	if next.Kind == statement.Setting && !s.prepareCatalogSettings(assignments) || !s.prepareStatement(next) {
 		return
 	}
-	effects := s.findLastingEffects(next, s.block.Load().latestTraits)
+	effects := s.findLastingEffects(next, s.block.Load().latestEffects)
 	// After ROLLBACK TO SAVEPOINT, every older cursor and portal keeps its position.
 	if (effects.isPossible || t.hasSavepoint) && !s.finishEarlierExecutions() || effects.isPossible && !s.checkInterruption() {
 		return
@@ -168,17 +168,17 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 		s.materializeCursor(query)
 	}
 	s.finishPlanTracing()
-	if !query.HasEffects && !effects.isPossible && current.latestTraits&changesSettings == 0 {
+	if !query.HasEffects && !effects.isPossible && current.latestEffects&changesSettings == 0 {
 		return
 	}
 	for index := queryIndex; index < len(b.requests); index++ {
-		b.requests[index].precedesDemandCheck = true
+		b.requests[index].precedesRequirementCheck = true
 	}
 	s.finishCallCounting()
 	b.forgetBoundaries()
 	current.hasUncheckedEffects, s.transaction.needsCommit = true, true
 	isPrepare := query.Command == statement.CommandPrepare
-	if current.latestTraits&preparesStatement != 0 || isPrepare && query.Name == "" {
+	if current.latestEffects&preparesStatement != 0 || isPrepare && query.Name == "" {
 		s.areStatementsOutdated = true
 	}
 	parsed := s.makeAnalysis(true)
@@ -353,7 +353,7 @@ func (s *session) queueCommit() {
 	if current.isUnverified = current.isUnverified || current.needsCommitCheck; !s.verifyBlock() {
 		return
 	}
-	found := s.block.Load().traits
+	found := s.block.Load().effects
 	if found&changesSettings != 0 {
 		s.transaction.changedSettings = true // A local value can hide the session's new one from verifyBlock.
 	}

@@ -14,8 +14,8 @@ func (s *session) needsNoSnapshot(next *statement.Statement) bool {
 
 // prepareWithoutSnapshot opens the block for such a statement. PREPARE waits like a Parse, once for all its messages.
 func (s *session) prepareWithoutSnapshot(next *statement.Statement) bool {
-	if next.Command == statement.CommandPrepare && s.backend.demands == nil {
-		s.backend.demands = s.waitForDefinitions()
+	if next.Command == statement.CommandPrepare && s.backend.requirements == nil {
+		s.backend.requirements = s.waitForDefinitions()
 	}
 	return !s.hasError && s.ensureBlock()
 }
@@ -35,7 +35,7 @@ func (s *session) executeWithoutSnapshot(next *statement.Statement, queue func()
 	b, effects, isPrepare := &s.backend, s.findLastingEffects(next, 0), next.Command == statement.CommandPrepare
 	var parsed analysis
 	if s.transaction.hasStatement = true; isPrepare {
-		parsed, s.block.Load().isUnverified = s.makeAnalysis(b.demands.analysisRefusal == nil), true
+		parsed, s.block.Load().isUnverified = s.makeAnalysis(b.requirements.analysisRefusal == nil), true
 	}
 	queue()
 	b.requests[len(b.requests)-1].hasLastingEffects = true

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/notify"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 func (s *Server) prefaultSharedMemory(ctx context.Context) {
 	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
 	var threads errgroup.Group
-	threads.SetLimit(min(processors.GetCount(), maxPrefaultThreads))
+	threads.SetLimit(min(scheduling.GetCount(), maxPrefaultThreads))
 	defer func() { _ = threads.Wait() }()
 	var mapping *procfs.ProcMap
 	var offset uintptr

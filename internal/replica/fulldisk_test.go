@@ -6,18 +6,18 @@ import (
 	"testing"
 
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/snapshot"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
 func TestWrongStoreIsWithdrawnDespiteAFullDisk(t *testing.T) {
 	for _, cause := range []error{store.ErrDamaged, description.ErrReseed} {
 		s := &supervisor{node: &node{
-			logger: slog.New(slog.DiscardHandler), directory: t.TempDir(), database: "served", medium: &medium.Medium{}, publisher: snapshot.NewPublisher(snapshot.Config{}),
+			logger: slog.New(slog.DiscardHandler), directory: t.TempDir(), database: "served", medium: &storefiles.Medium{}, publisher: snapshot.NewPublisher(snapshot.Config{}),
 			serverConfig: postgres.Config{Directory: "/proc"}, // This file system reports no free space.
 		}}
 		testsupport.RequireNoError(t, datadir.WriteJSON(s.getSeedStatePath(), seedState{}))

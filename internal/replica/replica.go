@@ -24,7 +24,6 @@ import (
 	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
 	"slipstream/internal/gateway"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
@@ -32,7 +31,8 @@ import (
 	"slipstream/internal/seed"
 	"slipstream/internal/snapshot"
 	"slipstream/internal/store"
-	"slipstream/internal/store/fileguard"
+	"slipstream/internal/store/integrity"
+	"slipstream/internal/storefiles"
 )
 
 // formatVersion covers the data directory's layout and the store's schema slipstream.
@@ -67,7 +67,7 @@ type Config struct {
 	ParallelRows, SegmentRows int
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
-	Medium        medium.Config
+	Medium        storefiles.Config
 	Schema        schema.Options
 	Logger        *slog.Logger
 }
@@ -80,12 +80,12 @@ type node struct {
 	readerPassword string
 	serverConfig   postgres.Config
 	server         *postgres.Server
-	medium         *medium.Medium
+	medium         *storefiles.Medium
 	timelines      *primary.TimelineGuard
 	// ambiguousKeys is shared by all Stores.
 	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
-	fileGuard *fileguard.Guard
+	fileGuard *integrity.Guard
 	publisher *snapshot.Publisher
 	gateway   *gateway.Server
 	adminURL  string
@@ -215,8 +215,8 @@ func (n *node) openStore() (err error) {
 	if n.server, err = postgres.Open(n.serverConfig); err != nil {
 		return err
 	}
-	n.fileGuard = fileguard.New(n.server, n.getSizeRecordPath())
-	if n.medium, err = medium.Open(n.config.Medium, filepath.Join(n.directory, "memory"), n.server, n.logger); err != nil {
+	n.fileGuard = integrity.New(n.server, n.getSizeRecordPath())
+	if n.medium, err = storefiles.Open(n.config.Medium, filepath.Join(n.directory, "memory"), n.server, n.logger); err != nil {
 		return errors.Join(err, n.server.Close())
 	}
 	return nil

@@ -15,8 +15,8 @@ import (
 	"slipstream/internal/seed"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
-	"slipstream/internal/store/fileguard"
 	"slipstream/internal/store/fillfactor"
+	"slipstream/internal/store/integrity"
 )
 
 // seedStore replaces the store with a copy of a peer or of the primary.
@@ -31,7 +31,7 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	if err := s.discardSeed(); err != nil {
 		return err
 	}
-	s.fileGuard = fileguard.New(s.server, s.getSizeRecordPath())
+	s.fileGuard = integrity.New(s.server, s.getSizeRecordPath())
 	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
 		return err
 	}

@@ -9,10 +9,10 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
+	"slipstream/internal/storefiles"
 )
 
 const (
@@ -50,7 +50,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections + reservedConnections),
 	}
 	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)
-	if config.Medium.Kind == medium.Memory {
+	if config.Medium.Kind == storefiles.Memory {
 		freeDiskBytes = 0 // The WAL is in memory too, and gets the least room.
 		// A base image is an online backup.
 		maps.Copy(required, map[string]string{"max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
@@ -71,7 +71,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
-	if config.Medium.Kind == medium.Memory {
+	if config.Medium.Kind == storefiles.Memory {
 		settings["wal_buffers"] = "32MB" // No write waits for a disk, and each backend maps fewer pages.
 	}
 	maps.Copy(settings, checkpoint.DeriveSettings(freeDiskBytes))

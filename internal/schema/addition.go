@@ -42,7 +42,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 		}
 	}
 	if len(f.additions) > 0 {
-		r.options.Snapshots.RecordAdditions(f.additions)
+		r.options.Snapshots.RecordVisibilityChanges(f.additions)
 	}
 	return nil
 }

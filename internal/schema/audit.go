@@ -28,7 +28,7 @@ type auditedRow struct {
 	IsVersionRequired bool
 }
 
-func newUndescribedError(key description.ObjectKey, name, verb string) error {
+func newUncapturedError(key description.ObjectKey, name, verb string) error {
 	return fmt.Errorf("%w: %s %q was %s on the primary without an event trigger, as by a direct write to a catalog or under event_triggers = off",
 		description.ErrReseed, key, name, verb)
 }
@@ -91,7 +91,7 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 	case !isSame && isDeparsed:
 		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", description.ErrReseed, o.ObjectKey, o.Name)
 	case !isSame:
-		return newUndescribedError(o.ObjectKey, o.Name, "changed")
+		return newUncapturedError(o.ObjectKey, o.Name, "changed")
 	}
 	if e.Earlier != nil { // The event trigger of a DETACH PARTITION has sent e.
 		if err := r.checkEarlierVersion(o, e.Earlier); err != nil {
@@ -132,7 +132,7 @@ func (r *reconciler) checkUnknownRow(ctx context.Context, e *description.Entry, 
 			return err
 		}
 	}
-	return newUndescribedError(e.Key(), observed.Name, "created")
+	return newUncapturedError(e.Key(), observed.Name, "created")
 }
 
 func (r *reconciler) matchesAudit(ctx context.Context, o *object, row *auditedRow) (bool, error) {
@@ -219,7 +219,7 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 			if err != nil {
 				return err
 			} else if parent != nil {
-				return newUndescribedError(parent.ObjectKey, parent.Name, choose(o.Class == description.ClassLabel, "changed", "unpublished"))
+				return newUncapturedError(parent.ObjectKey, parent.Name, choose(o.Class == description.ClassLabel, "changed", "unpublished"))
 			}
 		default:
 			r.markDropped(o)

@@ -75,14 +75,14 @@ func (p *pair) execWithoutTriggers(sql string) {
 	p.exec(alterTriggers("DISABLE") + sql + ";" + alterTriggers("ENABLE ALWAYS"))
 }
 
-const undescribedFixture = auditFixture + `; CREATE ROLE alice; CREATE VIEW cheap AS SELECT id FROM item WHERE price < 5; CREATE POLICY own ON item USING (id = 1);
+const uncapturedFixture = auditFixture + `; CREATE ROLE alice; CREATE VIEW cheap AS SELECT id FROM item WHERE price < 5; CREATE POLICY own ON item USING (id = 1);
 	CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1);
 	CREATE TABLE event_2 (id int PRIMARY KEY); INSERT INTO event_2 VALUES (2); GRANT SELECT (note), INSERT ON item TO alice;
 	CREATE TABLE counter (id int PRIMARY KEY, amount int NOT NULL); INSERT INTO counter VALUES (1, 5)`
 
 func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, undescribedFixture)
+	p := startPair(t, uncapturedFixture)
 	p.run("SELECT")
 	// Each audit sends only the new rows, so one store can reject them all.
 	for _, sql := range []string{
@@ -108,7 +108,7 @@ func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
 
 func TestAuditRepairsWithoutASeed(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, undescribedFixture)
+	p := startPair(t, uncapturedFixture)
 	p.run("SELECT")
 	for _, sql := range []string{
 		"REVOKE ALL ON item FROM alice", "GRANT USAGE ON SCHEMA app TO alice; REVOKE ALL ON FUNCTION get_rate FROM PUBLIC",

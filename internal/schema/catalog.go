@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/pgclient"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/schema/description"
 )
 
@@ -135,7 +135,7 @@ func runInParallel(count int, run func(index int) error) error {
 		return err
 	}
 	var group errgroup.Group
-	group.SetLimit(processors.GetCount())
+	group.SetLimit(scheduling.GetCount())
 	for start := chunkSize; start < count; start += chunkSize {
 		group.Go(func() error { return runChunk(start) })
 	}

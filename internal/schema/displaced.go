@@ -175,7 +175,7 @@ func (r *reconciler) markDroppedWithDependents(ctx context.Context, holder *obje
 			if systemCatalogs[o.Class].table != group.Catalog {
 				continue
 			} else if o.received != nil {
-				return newUndescribedError(holder.ObjectKey, holder.Name, "changed")
+				return newUncapturedError(holder.ObjectKey, holder.Name, "changed")
 			}
 			r.markDropped(o)
 		}

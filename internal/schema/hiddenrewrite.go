@@ -6,8 +6,8 @@ import "slipstream/internal/schema/description"
 func (r *reconciler) checkEarlierVersion(o *object, earlier *description.EarlierVersion) error {
 	if o.Class == description.ClassRelation {
 		// A command can describe the view twice.
-		isUndescribed := earlier.Xmin != o.RowWriter && earlier.Xmin != uint32(o.writer) && o.writer != r.payload.XID
-		if choose(earlier.IsRewrittenSince, earlier.Xmin == o.RowWriter, isUndescribed) {
+		isUncaptured := earlier.Xmin != o.RowWriter && earlier.Xmin != uint32(o.writer) && o.writer != r.payload.XID
+		if choose(earlier.IsRewrittenSince, earlier.Xmin == o.RowWriter, isUncaptured) {
 			r.touchTable(o.OID).isRepublished = true
 		}
 		return nil

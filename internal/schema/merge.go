@@ -102,8 +102,8 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		return r.checkInventory(ctx, e)
 	case e.Class == description.ClassSeed:
 		return r.recordSeedSnapshot(ctx, e)
-	case e.Class == description.ClassUndescribed, e.Class == description.ClassCaptured:
-		return r.recordUndescribedCommit(ctx, e)
+	case e.Class == description.ClassUncaptured, e.Class == description.ClassCaptured:
+		return r.recordUncapturedCommit(ctx, e)
 	case e.Class == description.ClassLoaded:
 		return nil
 	case e.Mode == description.ModeEvent:

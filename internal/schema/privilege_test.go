@@ -25,7 +25,7 @@ func TestMembershipsOfBuiltinRoles(t *testing.T) {
 	pgtest.Exec(t, p.reader, "SHOW data_directory")
 }
 
-func TestRevocationsOnUndescribedObjects(t *testing.T) {
+func TestRevocationsOnUncapturedObjects(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE ROLE analyst LOGIN; CREATE EXTENSION fuzzystrmatch SCHEMA pg_catalog; CREATE TYPE span AS RANGE (SUBTYPE = int)")
 	p.pollSQL = "SELECT" // Each change must arrive with its own commit.

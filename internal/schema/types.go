@@ -19,7 +19,7 @@ type Options struct {
 	// ConfigurationFile receives the primary's server settings, except those whose lower-case names are in OverriddenSettings.
 	ConfigurationFile  ConfigurationFile
 	OverriddenSettings []string
-	// Snapshots, unless it is nil, is told when the store lacks the changes of an undescribed commit.
+	// Snapshots, unless it is nil, is told when the store lacks the changes of an uncaptured commit.
 	Snapshots SnapshotControl
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer

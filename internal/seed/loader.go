@@ -16,7 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
@@ -246,7 +246,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 	}
 	var nextIndex atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(len(tasks), maxCopyWorkers, processors.GetCount(), int(totalBytes>>22)+1) {
+	for range min(len(tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes>>22)+1) {
 		group.Go(func() error {
 			reader, err := l.snapshot.OpenReader(ctx)
 			if err != nil {

@@ -21,7 +21,7 @@ const (
 // barrierRecord is an element of the list of all barriers. Each snapshot refers to the last one that it includes.
 type barrierRecord struct {
 	names []string
-	// additions is set if the record is from RecordAdditions.
+	// additions is set if the record is from RecordVisibilityChanges.
 	additions []change.VisibilityChange
 	next      atomic.Pointer[barrierRecord]
 }
@@ -69,8 +69,8 @@ func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
 	return p.leasesReleased
 }
 
-// RecordAdditions precedes the commit of additions. Leases learn of them through TakeAdditions.
-func (p *Publisher) RecordAdditions(additions []change.VisibilityChange) {
+// RecordVisibilityChanges precedes the commit of additions. Leases learn of them through TakeVisibilityChanges.
+func (p *Publisher) RecordVisibilityChanges(additions []change.VisibilityChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var effective []change.VisibilityChange
@@ -93,8 +93,8 @@ func (p *Publisher) appendBarrierRecord(added *barrierRecord) {
 	p.lastBarrier = added
 }
 
-// TakeAdditions returns the additions since the snapshot or the previous call, and whether a barrier has begun in that time.
-func (l *Lease) TakeAdditions() (additions []change.VisibilityChange, hasBarrier bool) {
+// TakeVisibilityChanges returns the additions since the snapshot or the previous call, and whether a barrier has begun in that time.
+func (l *Lease) TakeVisibilityChanges() (additions []change.VisibilityChange, hasBarrier bool) {
 	for next := cmp.Or(l.takenAddition, l.snapshot.lastBarrier).next.Load(); next != nil; next = next.next.Load() {
 		additions, hasBarrier, l.takenAddition = append(additions, next.additions...), hasBarrier || next.additions == nil, next
 	}

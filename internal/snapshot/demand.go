@@ -35,7 +35,7 @@ func (d FreshnessRequirement) isMetBy(position change.Position, freshAsOf, arriv
 		freshAsOf != 0 && (freshAsOf >= arrivedAt || now.Sub(freshAsOf) <= d.MaxStaleness)
 }
 
-// explainRefusal describes a snapshot that does not meet the demand.
+// explainRefusal describes a snapshot that does not meet the requirement.
 func (d FreshnessRequirement) explainRefusal(position change.Position, freshAsOf, now Instant) *RefusedError {
 	switch {
 	case position < d.MinPosition:
@@ -60,7 +60,7 @@ const (
 	CauseWithdrawn   RefusalCause = "withdrawn"
 )
 
-// RefusedError means that no snapshot meets a read's demand.
+// RefusedError means that no snapshot meets a read's requirement.
 type RefusedError struct {
 	Cause  RefusalCause
 	Reason string

@@ -7,7 +7,7 @@ import (
 )
 
 // minConfirmationWait is how long ConfirmHistory waits, even with a shorter WaitTimeout, if the
-// position is published already. No snapshot could otherwise meet a demand that does not wait.
+// position is published already. No snapshot could otherwise meet a requirement that does not wait.
 const minConfirmationWait = 250 * time.Millisecond
 
 // IsHistoryConfirmed reports whether ConfirmHistory would return nil at once.
@@ -27,7 +27,7 @@ func (p *Publisher) isConfirmed(current *state, statedAt Instant) bool {
 // positions that the store has passed in the lost history. A relay answers heartbeats only for a
 // subscriber that is on the primary's history, so the answer makes the two positions comparable.
 // If roles are polled, it also waits for that heartbeat's snapshot, which has the role changes before MinPosition.
-func (p *Publisher) ConfirmHistory(ctx context.Context, demand FreshnessRequirement, statedAt Instant) error {
+func (p *Publisher) ConfirmHistory(ctx context.Context, requirement FreshnessRequirement, statedAt Instant) error {
 	arrivedAt := Now()
 	p.demandHeartbeat()
 	for {
@@ -38,7 +38,7 @@ func (p *Publisher) ConfirmHistory(ctx context.Context, demand FreshnessRequirem
 		if p.isConfirmed(current, statedAt) {
 			return nil
 		}
-		timeout, isReached := demand.WaitTimeout, current.position >= demand.MinPosition
+		timeout, isReached := requirement.WaitTimeout, current.position >= requirement.MinPosition
 		if isReached {
 			timeout = max(timeout, minConfirmationWait)
 		}
@@ -46,9 +46,9 @@ func (p *Publisher) ConfirmHistory(ctx context.Context, demand FreshnessRequirem
 		switch {
 		case remaining <= 0 && isReached:
 			return &RefusedError{CauseMinPosition, fmt.Sprintf(
-				"no heartbeat from the primary confirmed within %s that slipstream.min_lsn = %s is on the replica's timeline", timeout, demand.MinPosition)}
+				"no heartbeat from the primary confirmed within %s that slipstream.min_lsn = %s is on the replica's timeline", timeout, requirement.MinPosition)}
 		case remaining <= 0:
-			return demand.explainRefusal(current.position, current.freshAsOf, now)
+			return requirement.explainRefusal(current.position, current.freshAsOf, now)
 		}
 		if err := current.waitForReplacement(ctx, remaining); err != nil {
 			return err

@@ -35,42 +35,42 @@ type Lease struct {
 	// followsBarrier is set if the snapshot was outdated when the lease was granted.
 	followsBarrier bool
 	takenBarrier   *barrierRecord
-	// takenAddition is nil until TakeAdditions has found a record.
+	// takenAddition is nil until TakeVisibilityChanges has found a record.
 	takenAddition *barrierRecord
 
 	freshAsOf atomic.Int64 // an Instant
-	// acceptedStaleness is the lowest MaxStaleness that AcceptDemand has found to be met.
+	// acceptedStaleness is the lowest MaxStaleness that AcceptRequirement has found to be met.
 	acceptedStaleness atomic.Int64
 
 	isRevoked bool // guarded by publisher.mutex
 }
 
 // TryAcquire returns a lease on the newest snapshot, or nil if Acquire would wait or refuse.
-func (p *Publisher) TryAcquire(demand FreshnessRequirement, reader Reader) *Lease {
+func (p *Publisher) TryAcquire(requirement FreshnessRequirement, reader Reader) *Lease {
 	now := Now()
-	lease, _ := p.grantLease(demand, reader, now, now)
+	lease, _ := p.grantLease(requirement, reader, now, now)
 	return lease
 }
 
 // Acquire waits until the newest snapshot meets demand and returns a lease on it.
 // The error is a *RefusedError, or the cause of the end of ctx.
-func (p *Publisher) Acquire(ctx context.Context, demand FreshnessRequirement, reader Reader) (*Lease, error) {
+func (p *Publisher) Acquire(ctx context.Context, requirement FreshnessRequirement, reader Reader) (*Lease, error) {
 	arrivedAt := Now()
 	hasDemandedHeartbeat := false
 	for now := arrivedAt; ; now = Now() {
-		lease, current := p.grantLease(demand, reader, arrivedAt, now)
+		lease, current := p.grantLease(requirement, reader, arrivedAt, now)
 		if lease != nil {
 			return lease, nil
 		}
 		if current.snapshot == nil {
 			return nil, &RefusedError{CauseWithdrawn, current.reason}
 		}
-		if latest := current.confirmed; !hasDemandedHeartbeat && !demand.isMetBy(latest.position, latest.requestedAt, arrivedAt, now) {
+		if latest := current.confirmed; !hasDemandedHeartbeat && !requirement.isMetBy(latest.position, latest.requestedAt, arrivedAt, now) {
 			// The heartbeat also supplies a commit after a MinPosition that lies past the last commit.
 			p.demandHeartbeat()
 			hasDemandedHeartbeat = true
 		}
-		timeout := demand.WaitTimeout
+		timeout := requirement.WaitTimeout
 		if current.hasBarrier {
 			timeout = max(timeout, MinBarrierWait)
 		}
@@ -79,7 +79,7 @@ func (p *Publisher) Acquire(ctx context.Context, demand FreshnessRequirement, re
 			if current.hasBarrier {
 				return nil, &RefusedError{CauseBarrier, cmp.Or(current.reason, "the replica is applying a schema change or TRUNCATE")}
 			}
-			return nil, demand.explainRefusal(current.position, current.freshAsOf, now)
+			return nil, requirement.explainRefusal(current.position, current.freshAsOf, now)
 		}
 		if err := current.waitForReplacement(ctx, remaining); err != nil {
 			return nil, err
@@ -87,15 +87,15 @@ func (p *Publisher) Acquire(ctx context.Context, demand FreshnessRequirement, re
 	}
 }
 
-// IsDemandMet reports whether the newest snapshot meets the demand of a read that arrived at arrivedAt.
-func (p *Publisher) IsDemandMet(demand FreshnessRequirement, arrivedAt Instant) bool {
+// IsRequirementMet reports whether the newest snapshot meets the requirement of a read that arrived at arrivedAt.
+func (p *Publisher) IsRequirementMet(requirement FreshnessRequirement, arrivedAt Instant) bool {
 	current := p.state.Load()
-	return current.snapshot != nil && demand.isMetBy(current.position, current.freshAsOf, arrivedAt, arrivedAt)
+	return current.snapshot != nil && requirement.isMetBy(current.position, current.freshAsOf, arrivedAt, arrivedAt)
 }
 
-// WaitForDemand is Acquire for a caller that reads no snapshot.
-func (p *Publisher) WaitForDemand(ctx context.Context, demand FreshnessRequirement) error {
-	lease, err := p.Acquire(ctx, demand, idleReader{})
+// WaitForRequirement is Acquire for a caller that reads no snapshot.
+func (p *Publisher) WaitForRequirement(ctx context.Context, requirement FreshnessRequirement) error {
+	lease, err := p.Acquire(ctx, requirement, idleReader{})
 	if err == nil {
 		lease.Release()
 	}
@@ -107,11 +107,11 @@ type idleReader struct{}
 func (idleReader) Interrupt(error) {}
 
 // grantLease returns the state that it tested, and a lease if that state meets demand.
-func (p *Publisher) grantLease(demand FreshnessRequirement, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
+func (p *Publisher) grantLease(requirement FreshnessRequirement, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.state.Load()
-	if current.snapshot == nil || current.hasBarrier || !demand.isMetBy(current.position, current.freshAsOf, arrivedAt, now) {
+	if current.snapshot == nil || current.hasBarrier || !requirement.isMetBy(current.position, current.freshAsOf, arrivedAt, now) {
 		return nil, current
 	}
 	lease := &Lease{
@@ -157,11 +157,11 @@ func (l *Lease) FinishImport() {
 
 // Renew reports whether TryAcquire(demand) would return the leased snapshot again.
 // If so, the lease counts as granted now.
-func (l *Lease) Renew(demand FreshnessRequirement) bool {
+func (l *Lease) Renew(requirement FreshnessRequirement) bool {
 	// It needs no mutex: the lease stays registered, so a later barrier or withdrawal finds it.
 	now := Now()
 	current := l.publisher.state.Load()
-	if current.snapshot != l.snapshot || current.hasBarrier || l.IsOutdated() || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
+	if current.snapshot != l.snapshot || current.hasBarrier || l.IsOutdated() || !requirement.isMetBy(l.position, current.freshAsOf, now, now) {
 		return false
 	}
 	l.freshAsOf.Store(int64(current.freshAsOf))
@@ -169,24 +169,24 @@ func (l *Lease) Renew(demand FreshnessRequirement) bool {
 	return true
 }
 
-// CheckDemand returns a *RefusedError unless the snapshot meets the demand of a statement that arrived at arrivedAt.
-// A MaxStaleness that AcceptDemand has accepted, or a higher one, stays met while the snapshot ages.
-func (l *Lease) CheckDemand(demand FreshnessRequirement, arrivedAt Instant) error {
-	if demand.MaxStaleness >= time.Duration(l.acceptedStaleness.Load()) {
-		demand.MaxStaleness = AnyStaleness
+// CheckRequirement returns a *RefusedError unless the snapshot meets the requirement of a statement that arrived at arrivedAt.
+// A MaxStaleness that AcceptRequirement has accepted, or a higher one, stays met while the snapshot ages.
+func (l *Lease) CheckRequirement(requirement FreshnessRequirement, arrivedAt Instant) error {
+	if requirement.MaxStaleness >= time.Duration(l.acceptedStaleness.Load()) {
+		requirement.MaxStaleness = AnyStaleness
 	}
 	freshAsOf := Instant(l.freshAsOf.Load())
-	if demand.isMetBy(l.position, freshAsOf, arrivedAt, arrivedAt) {
+	if requirement.isMetBy(l.position, freshAsOf, arrivedAt, arrivedAt) {
 		return nil
 	}
-	return demand.explainRefusal(l.position, freshAsOf, arrivedAt)
+	return requirement.explainRefusal(l.position, freshAsOf, arrivedAt)
 }
 
-// AcceptDemand is CheckDemand for a demand that applies to the rest of the transaction.
-func (l *Lease) AcceptDemand(demand FreshnessRequirement, arrivedAt Instant) error {
-	err := l.CheckDemand(demand, arrivedAt)
+// AcceptRequirement is CheckRequirement for a requirement that applies to the rest of the transaction.
+func (l *Lease) AcceptRequirement(requirement FreshnessRequirement, arrivedAt Instant) error {
+	err := l.CheckRequirement(requirement, arrivedAt)
 	if err == nil {
-		l.acceptedStaleness.Store(min(l.acceptedStaleness.Load(), int64(demand.MaxStaleness)))
+		l.acceptedStaleness.Store(min(l.acceptedStaleness.Load(), int64(requirement.MaxStaleness)))
 	}
 	return err
 }
@@ -194,7 +194,7 @@ func (l *Lease) AcceptDemand(demand FreshnessRequirement, arrivedAt Instant) err
 // Share returns another lease on the same snapshot, for a reader that imports it from the holder's
 // transaction. The snapshot must meet demand now, unless the holder has accepted it.
 // The error is a *RefusedError or a *RevokedError.
-func (l *Lease) Share(demand FreshnessRequirement, reader Reader) (*Lease, error) {
+func (l *Lease) Share(requirement FreshnessRequirement, reader Reader) (*Lease, error) {
 	p, now := l.publisher, Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -204,7 +204,7 @@ func (l *Lease) Share(demand FreshnessRequirement, reader Reader) (*Lease, error
 	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, takenBarrier: l.snapshot.lastBarrier}
 	shared.freshAsOf.Store(l.freshAsOf.Load())
 	shared.acceptedStaleness.Store(l.acceptedStaleness.Load())
-	if err := shared.AcceptDemand(demand, now); err != nil {
+	if err := shared.AcceptRequirement(requirement, now); err != nil {
 		return nil, err
 	}
 	p.leases[shared] = struct{}{}

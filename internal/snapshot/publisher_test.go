@@ -74,9 +74,9 @@ func (f *fixture) waitForToken() uint64 {
 	return f.lastToken.Load()
 }
 
-func (f *fixture) expectRefusal(demand FreshnessRequirement, expected RefusalCause) {
+func (f *fixture) expectRefusal(requirement FreshnessRequirement, expected RefusalCause) {
 	f.t.Helper()
-	_, err := f.Acquire(f.t.Context(), demand, nil)
+	_, err := f.Acquire(f.t.Context(), requirement, nil)
 	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Cause != expected {
 		f.t.Fatalf("got %v, expected a refusal for %s", err, expected)
 	}
@@ -200,7 +200,7 @@ func TestFreshnessNeedsAPublishedConfirmation(t *testing.T) {
 	f.expectRefusal(withinAnHour, CauseStaleness)
 }
 
-func TestWaitingReaderGetsTheFirstSnapshotThatMeetsItsDemand(t *testing.T) {
+func TestWaitingReaderGetsTheFirstSnapshotThatMeetsItsRequirement(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.commit(1)

@@ -23,7 +23,7 @@ func (p *Publisher) Suspend(lacksRoleChanges bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.suspension = suspension{startedAt: Now()}
-	// The newest snapshot stays readable: RecordAdditions keeps it from the privileges that arrive meanwhile.
+	// The newest snapshot stays readable: RecordVisibilityChanges keeps it from the privileges that arrive meanwhile.
 	next := *p.state.Load()
 	next.reason, next.lacksRoleChanges = suspensionReason, next.lacksRoleChanges || lacksRoleChanges
 	p.replaceState(next)

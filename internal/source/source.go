@@ -86,9 +86,9 @@ type Config struct {
 	Logger         *slog.Logger
 	// CompletePayload, unless it is nil, returns the payload to log for that of a schema change in the WAL.
 	CompletePayload func(ctx context.Context, payload []byte) ([]byte, error)
-	// ReportUndescribed, unless it is nil, makes the WAL source mark each commit that has changed
+	// ReportUncaptured, unless it is nil, makes the WAL source mark each commit that has changed
 	// a catalog without a description. It is called before that commit is appended, and must not block.
-	ReportUndescribed func(scope capture.Scope, xid uint32)
+	ReportUncaptured func(scope capture.Scope, xid uint32)
 	// CommitChecker is optional.
 	CommitChecker CommitChecker
 	// Summarize, unless it is nil, lets pgoutput pass a transaction that the primary fails to decode.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
@@ -59,7 +59,7 @@ func newComparer(ctx context.Context, primary, store *scan.Snapshot) (_ *compare
 		return nil, err
 	}
 	for side, snapshot := range []*scan.Snapshot{primarySide: primary, replicaSide: store} {
-		for range min(maxReadersPerSide, max(1, processors.GetCount()/4)) {
+		for range min(maxReadersPerSide, max(1, scheduling.GetCount()/4)) {
 			reader, err := snapshot.OpenReader(ctx)
 			if err != nil {
 				c.close()

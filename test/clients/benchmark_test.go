@@ -29,7 +29,7 @@ func BenchmarkReadYourWrites(b *testing.B) {
 					position = pgtest.QueryValue[string](b, primary, getPositionSQL)
 				}
 				batch, found := &pgx.Batch{}, 0
-				batch.Queue(demandSQL, position)
+				batch.Queue(requirementSQL, position)
 				batch.Queue(countNotesSQL+" AND number = $2", name, number).QueryRow(func(row pgx.Row) error { return row.Scan(&found) })
 				startedAt := time.Now()
 				if err := replica.SendBatch(b.Context(), batch).Close(); err != nil || found != 1 {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	demandSQL      = "SELECT set_config('slipstream.min_lsn', $1, true)"
+	requirementSQL = "SELECT set_config('slipstream.min_lsn', $1, true)"
 	impossibleSQL  = "SELECT set_config('slipstream.min_lsn', 'FFFF/0', true), set_config('slipstream.wait_timeout', '10ms', true)"
 	countNotesSQL  = "SELECT count(*) FROM note WHERE client = $1"
 	insertNoteSQL  = "INSERT INTO note VALUES ($1, $2)"
@@ -41,7 +41,7 @@ func readOwnWrite(t *testing.T, primary, replica *pgx.Conn, client string, numbe
 	position := writeNote(t, primary, client, number)
 	var count int
 	err := pgx.BeginFunc(t.Context(), replica, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(t.Context(), demandSQL, position); err != nil {
+		if _, err := tx.Exec(t.Context(), requirementSQL, position); err != nil {
 			return err
 		}
 		return tx.QueryRow(t.Context(), countNotesSQL, client).Scan(&count)
@@ -69,7 +69,7 @@ func testPgx(t *testing.T, e *environment) {
 
 			// A batch is one implicit transaction, so it needs a single round trip.
 			batch, count := &pgx.Batch{}, 0
-			batch.Queue(demandSQL, writeNote(t, primary, mode, number+1))
+			batch.Queue(requirementSQL, writeNote(t, primary, mode, number+1))
 			batch.Queue(countNotesSQL, mode).QueryRow(func(row pgx.Row) error { return row.Scan(&count) })
 			if err := replica.SendBatch(t.Context(), batch).Close(); err != nil || count != number+2 {
 				t.Fatalf("%s: batch after write %d: got %d notes, %v", mode, number+1, count, err)
@@ -94,18 +94,18 @@ func testLibPQ(t *testing.T, e *environment) {
 	}
 	defer replica.Close()
 	replica.SetMaxOpenConns(1)
-	runTransaction := func(options *sql.TxOptions, demand string, arguments ...any) (count int, err error) {
+	runTransaction := func(options *sql.TxOptions, requirement string, arguments ...any) (count int, err error) {
 		tx, err := replica.BeginTx(t.Context(), options)
 		if err != nil {
 			return 0, err
 		}
-		if _, err = tx.Exec(demand, arguments...); err == nil {
+		if _, err = tx.Exec(requirement, arguments...); err == nil {
 			err = tx.QueryRow(countNotesSQL, "lib/pq").Scan(&count)
 		}
 		return count, errors.Join(err, tx.Commit())
 	}
 	for number, options := range []*sql.TxOptions{nil, {Isolation: sql.LevelReadCommitted}, {Isolation: sql.LevelSerializable, ReadOnly: true}} {
-		if count, err := runTransaction(options, demandSQL, writeNote(t, primary, "lib/pq", number)); err != nil || count != number+1 {
+		if count, err := runTransaction(options, requirementSQL, writeNote(t, primary, "lib/pq", number)); err != nil || count != number+1 {
 			t.Fatalf("read after write %d: got %d notes, %v", number, count, err)
 		}
 		_, err = runTransaction(options, impossibleSQL)

@@ -14,7 +14,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/lab/chaos"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 // minSharedCPUCount is the number of CPUs from which a run shares them with other tests. Its load has a fixed rate.
@@ -38,10 +38,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 func TestPromisesHoldWhenMemoryIsLost(t *testing.T) {
 	allowParallelRun(t)
-	if kind, reason := medium.Choose(".", 3, 0); kind != medium.Memory {
+	if kind, reason := storefiles.Choose(".", 3, 0); kind != storefiles.Memory {
 		t.Skip(reason)
 	}
-	runChaos(t, chaos.Options{Seed: 3, FaultCount: 6, StoreMedium: medium.Memory, Kinds: []string{"replica-lost-memory", "store-kill", "crash-*-image*", "crash-after-restore"}})
+	runChaos(t, chaos.Options{Seed: 3, FaultCount: 6, StoreMedium: storefiles.Memory, Kinds: []string{"replica-lost-memory", "store-kill", "crash-*-image*", "crash-after-restore"}})
 }
 
 func TestPromisesHoldAcrossPromotions(t *testing.T) {

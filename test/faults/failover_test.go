@@ -197,7 +197,7 @@ func (c *failoverCluster) checkReadsUntilConverged(t *testing.T, killedAt time.T
 	})
 }
 
-func (c *failoverCluster) readOrigins(ctx context.Context, demandSQL string) (origins string, err error) {
+func (c *failoverCluster) readOrigins(ctx context.Context, requirementSQL string) (origins string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, clustertest.Timeout)
 	defer cancel()
 	conn, err := pgx.Connect(ctx, c.Replicas[0].DSN())
@@ -205,7 +205,7 @@ func (c *failoverCluster) readOrigins(ctx context.Context, demandSQL string) (or
 		return "", err
 	}
 	defer conn.Close(ctx)
-	if _, err = conn.Exec(ctx, "SET slipstream.wait_timeout = '50ms'; "+demandSQL); err == nil {
+	if _, err = conn.Exec(ctx, "SET slipstream.wait_timeout = '50ms'; "+requirementSQL); err == nil {
 		err = conn.QueryRow(ctx, originsSQL).Scan(&origins)
 	}
 	return origins, err

@@ -8,14 +8,14 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
 func TestMisconfigurationKeepsTheStore(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: failoverFixture, StoreMedium: medium.Disk, ReplicaArguments: []string{"--drain-delay", "0s"}})
+	c := clustertest.Start(t, clustertest.Options{Fixture: failoverFixture, StoreMedium: storefiles.Disk, ReplicaArguments: []string{"--drain-delay", "0s"}})
 	foreignRelay := clustertest.Start(t, clustertest.Options{ReplicaCount: -1}).Relays[0]
 	replica := c.Replicas[0]
 	config, dataDirectory := replica.NodeConfig, filepath.Join(replica.StoreDirectory(), "data")

@@ -11,9 +11,9 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -31,7 +31,7 @@ func replaceWithFIFO(t *testing.T, path string) (restore func()) {
 
 func TestReplicaRecoversFromAnUnresponsiveStoreWithoutASeed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: storefiles.Disk})
 	replica := c.Replicas[0]
 	var before admin.ReplicaStatus
 	for _, fault := range []struct {
@@ -92,7 +92,7 @@ func TestReplicaIsNotReadyWhileItsStoreRefusesLogins(t *testing.T) {
 
 func TestStalledFlushDoesNotStopTheDurablePosition(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: storefiles.Disk})
 	store := c.ConnectStore(t, 0)
 	pgtest.Exec(t, store, "BEGIN")
 	pgtest.WaitUntil(t, "a row that the flush will delete is locked", func() bool {

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -31,7 +31,7 @@ func findStartupProcess(dataDirectory string) (postmasterPID, startupPID int) {
 
 func TestKillsDuringTheStartOfAStoreCauseNoSeed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: storefiles.Disk})
 	replica := c.Replicas[0]
 	dataDirectory := filepath.Join(replica.StoreDirectory(), "data")
 	testsupport.RequireNoError(t, replica.Stop())
@@ -61,7 +61,7 @@ func TestKillsDuringTheStartOfAStoreCauseNoSeed(t *testing.T) {
 
 func TestReplicaRecoversFromTheLossOfItsStoreDirectory(t *testing.T) {
 	t.Parallel()
-	for kind, expectedSeedCount := range map[medium.Kind]uint64{medium.Disk: 2, medium.Memory: 1} {
+	for kind, expectedSeedCount := range map[storefiles.Kind]uint64{storefiles.Disk: 2, storefiles.Memory: 1} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, clustertest.Options{

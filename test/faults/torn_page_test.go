@@ -7,14 +7,14 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
 func TestTornMapPagesCauseNoSeed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: itemFixture, StoreMedium: storefiles.Disk})
 	replica := c.Replicas[0]
 	testsupport.RequireNoError(t, replica.Stop())
 	for _, fork := range []string{"fsm", "vm"} {

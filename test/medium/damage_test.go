@@ -10,9 +10,9 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -34,7 +34,7 @@ func TestRepeatedLossOfAFileNeedsNoSeed(t *testing.T) {
 		c.waitForStatus("a restore or a seed", func(status admin.ReplicaStatus) bool {
 			return status.StoreMedium.RestoreCount > restoreCount || status.SeedCount > 1
 		})
-		c.requireState(medium.Memory, 1)
+		c.requireState(storefiles.Memory, 1)
 	}
 }
 
@@ -64,7 +64,7 @@ func TestImageOmitsUndetectedDamage(t *testing.T) {
 	c.requireNoError(errors.Join(err, file.Close()))
 	_ = c.newResyncCommand("small").Run() // It requires an image, and fails if the store restarts.
 	c.waitForStatus("a restore", func(status admin.ReplicaStatus) bool { return status.StoreMedium.RestoreCount > 0 })
-	c.requireState(medium.Memory, 1)
+	c.requireState(storefiles.Memory, 1)
 }
 
 func TestResyncSurvivesARestart(t *testing.T) {
@@ -81,7 +81,7 @@ func TestResyncSurvivesARestart(t *testing.T) {
 	defer func() { _, _ = resync.Process.Kill(), resync.Wait() }()
 	c.waitForStatus("an image with the request", func(status admin.ReplicaStatus) bool { return status.StoreMedium.ImageCount > imageCount })
 	c.requireNoError(errors.Join(c.replica.Restart(), c.relay.Start()))
-	c.requireState(medium.Memory, 0)
+	c.requireState(storefiles.Memory, 0)
 }
 
 func TestDurablePositionDoesNotWaitForAnImageAfterACrash(t *testing.T) {

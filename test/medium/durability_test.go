@@ -9,7 +9,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -20,14 +20,14 @@ func TestLostFilesAreRestoredWithoutAnotherNode(t *testing.T) {
 	c.ExecPrimary(t, "UPDATE item SET amount = amount + 1; ALTER TABLE item ADD note text DEFAULT 'added'; CREATE INDEX ON item (label)")
 	c.writeRows()
 	c.requireLocalRecovery(c.loseMemory)
-	if status := c.requireState(medium.Memory, 0); status.StoreMedium.RestoreCount != 1 {
+	if status := c.requireState(storefiles.Memory, 0); status.StoreMedium.RestoreCount != 1 {
 		t.Fatalf("expected one restore, but the status is %+v", status)
 	}
 
 	t.Log("a crash leaves the files, and a table copy gets an image while a transaction is open")
 	c.replica.Kill()
 	c.requireNoError(c.replica.Start())
-	before := c.requireState(medium.Memory, 0).StoreMedium
+	before := c.requireState(storefiles.Memory, 0).StoreMedium
 	c.ExecPrimary(t, "CREATE TABLE other (id integer PRIMARY KEY)")
 	writer := c.ConnectPrimary(t)
 	// Its 40 MB do not compress, and so fill segments of the log that the image would otherwise make obsolete.
@@ -81,7 +81,7 @@ func TestCrashPointsKeepDurablePosition(t *testing.T) {
 			c.crashAt(points.restore...)
 		})
 	}
-	c.requireState(medium.Memory, 0)
+	c.requireState(storefiles.Memory, 0)
 }
 
 func TestDamageEndsInRightAnswers(t *testing.T) {
@@ -107,7 +107,7 @@ func TestDamageEndsInRightAnswers(t *testing.T) {
 		c.replica.Kill()
 		invertByte(pattern)
 		c.requireNoError(c.replica.Start())
-		c.requireState(medium.Memory, 0)
+		c.requireState(storefiles.Memory, 0)
 	}
 	c.requireLocalRecovery(c.loseMemory)
 
@@ -118,7 +118,7 @@ func TestDamageEndsInRightAnswers(t *testing.T) {
 		c.loseMemory()
 		invertByte(pattern)
 		c.requireNoError(c.replica.Start())
-		if status := c.requireState(medium.Memory, 1); !strings.Contains(status.SeedReason, reason) {
+		if status := c.requireState(storefiles.Memory, 1); !strings.Contains(status.SeedReason, reason) {
 			t.Fatalf("the reason for the seed is %q, expected %q", status.SeedReason, reason)
 		}
 	}
@@ -131,7 +131,7 @@ func TestDamageEndsInRightAnswers(t *testing.T) {
 		c.waitUntilDurable()
 		c.requireNoError(os.Rename(strings.TrimSuffix(c.getMemoryPath()+"/"+path, "/"), c.getMemoryPath()+".removed"))
 		c.waitForStatus("a restore", func(status admin.ReplicaStatus) bool { return status.StoreMedium.RestoreCount > uint64(index) })
-		c.requireState(medium.Memory, 1)
+		c.requireState(storefiles.Memory, 1)
 	}
 
 	t.Log("a kill of the store tears a page")

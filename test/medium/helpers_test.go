@@ -14,8 +14,8 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/lab/checksum"
-	"slipstream/internal/medium"
 	"slipstream/internal/notify"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -36,7 +36,7 @@ func startCluster(t *testing.T, source string, arguments ...string) *testCluster
 		arguments = append(arguments, "--store-memory-dir", testsupport.NewTmpfsDirectory(t))
 	}
 	c := clustertest.Start(t, clustertest.Options{
-		Source: source, Fixture: fixture, StoreMedium: medium.Memory, ReplicaArguments: append(arguments, "--drain-delay", "0s"),
+		Source: source, Fixture: fixture, StoreMedium: storefiles.Memory, ReplicaArguments: append(arguments, "--drain-delay", "0s"),
 		StoreSettings: map[string]string{"max_wal_size": "64MB", "min_wal_size": "32MB", "wal_keep_size": "0"},
 	})
 	return &testCluster{c, t, c.Relays[0], c.Replicas[0]}
@@ -67,10 +67,10 @@ func (c *testCluster) waitUntilDurable() admin.ReplicaStatus {
 }
 
 // requireState checks the replica's rows, its medium and the seeds of its present process.
-func (c *testCluster) requireState(kind medium.Kind, seedCount uint64) admin.ReplicaStatus {
+func (c *testCluster) requireState(kind storefiles.Kind, seedCount uint64) admin.ReplicaStatus {
 	c.t.Helper()
 	status := c.waitUntilDurable()
-	if status.StoreMedium.Kind != string(kind) || (c.getMemoryPath() != "") != (kind == medium.Memory) || status.SeedCount != seedCount {
+	if status.StoreMedium.Kind != string(kind) || (c.getMemoryPath() != "") != (kind == storefiles.Memory) || status.SeedCount != seedCount {
 		c.t.Fatalf("expected the medium %s after %d seeds, but the files are in %q and the status is %+v", kind, seedCount, c.getMemoryPath(), status)
 	}
 	return status

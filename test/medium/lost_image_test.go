@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/admin"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 func TestLostImageAndLogFilesAreWrittenAgain(t *testing.T) {
@@ -39,7 +39,7 @@ func TestStopKeepsFilesThatTheImageCannotRestore(t *testing.T) {
 		c.requireNoError(err)
 		c.requireNoError(file.Close())
 		c.requireNoError(c.replica.Restart())
-		c.requireState(medium.Memory, 0)
+		c.requireState(storefiles.Memory, 0)
 	}
 }
 
@@ -54,5 +54,5 @@ func TestStopKeepsFilesThatCannotMoveToDisk(t *testing.T) {
 	c.requireNoError(errors.Join(err, file.Close(), unix.Prlimit(c.replica.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 4096, Max: 4096}, nil)))
 	_ = c.replica.Stop() // It can report the failed move.
 	c.requireNoError(c.replica.Start())
-	c.requireState(medium.Memory, 0)
+	c.requireState(storefiles.Memory, 0)
 }

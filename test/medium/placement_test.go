@@ -11,7 +11,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/crashpoint"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -19,19 +19,19 @@ func TestChangeOfMediumNeedsNoSeed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "auto")
 	for _, step := range []struct {
-		kind        medium.Kind
+		kind        storefiles.Kind
 		stopReplica func()
 	}{
-		{medium.Disk, c.loseMemory},
-		{medium.Memory, func() {
+		{storefiles.Disk, c.loseMemory},
+		{storefiles.Memory, func() {
 			c.replica.Kill()
 			c.crashAt(crashpoint.MidMove)
 			c.crashAt(crashpoint.BeforeImageCommit)
 			c.loseMemory()
 		}},
-		{medium.Disk, c.replica.Kill},
-		{medium.Memory, func() { c.requireNoError(c.replica.Stop()) }},
-		{medium.Disk, func() {
+		{storefiles.Disk, c.replica.Kill},
+		{storefiles.Memory, func() { c.requireNoError(c.replica.Stop()) }},
+		{storefiles.Disk, func() {
 			c.replica.Kill()
 			c.crashAt(crashpoint.MidMove)
 		}},
@@ -42,7 +42,7 @@ func TestChangeOfMediumNeedsNoSeed(t *testing.T) {
 		c.requireLocalRecovery(step.stopReplica)
 		c.requireState(step.kind, 0)
 		c.requireAbsent(path)
-		if files := c.listFiles("memory/*"); (len(files) > 0) != (step.kind == medium.Memory) {
+		if files := c.listFiles("memory/*"); (len(files) > 0) != (step.kind == storefiles.Memory) {
 			t.Fatalf("a store with the medium %s has the files %v", step.kind, files)
 		}
 		c.waitForStatus("no second data directory", func(admin.ReplicaStatus) bool { return len(c.listFiles("store/*/PG_VERSION")) == 1 })
@@ -52,9 +52,9 @@ func TestChangeOfMediumNeedsNoSeed(t *testing.T) {
 // requireMoveToDisk waits until the running replica has left path for reason, and checks that it did so without another seed.
 func (c *testCluster) requireMoveToDisk(path, reason string) {
 	c.t.Helper()
-	c.waitForStatus("a store on disk", func(status admin.ReplicaStatus) bool { return status.StoreMedium.Kind == string(medium.Disk) })
+	c.waitForStatus("a store on disk", func(status admin.ReplicaStatus) bool { return status.StoreMedium.Kind == string(storefiles.Disk) })
 	c.writeRows()
-	if status := c.requireState(medium.Disk, 1); !strings.Contains(status.StoreMedium.Reason, reason) {
+	if status := c.requireState(storefiles.Disk, 1); !strings.Contains(status.StoreMedium.Reason, reason) {
 		c.t.Fatalf("the reason for the medium is %q, expected %q", status.StoreMedium.Reason, reason)
 	}
 	c.requireAbsent(path)
@@ -65,7 +65,7 @@ func TestGrowingStoreMovesToDisk(t *testing.T) {
 	t.Parallel()
 	const limitBytes = 256 << 20
 	c := startCluster(t, "auto", "--store-memory-limit", fmt.Sprint(limitBytes))
-	c.requireState(medium.Memory, 1)
+	c.requireState(storefiles.Memory, 1)
 	path := c.getMemoryPath()
 	c.ExecPrimary(t, "CREATE TABLE filler (content text, id serial PRIMARY KEY)")
 	c.waitForStatus("a store near its limit", func(status admin.ReplicaStatus) bool {
@@ -80,7 +80,7 @@ func TestGrowingStoreMovesToDisk(t *testing.T) {
 	c.loseMemory()
 	c.requireNoError(os.RemoveAll(c.replica.DataDirectory))
 	c.requireNoError(c.replica.Start())
-	c.waitForStatus("a store on disk", func(status admin.ReplicaStatus) bool { return status.StoreMedium.Kind == string(medium.Disk) })
+	c.waitForStatus("a store on disk", func(status admin.ReplicaStatus) bool { return status.StoreMedium.Kind == string(storefiles.Disk) })
 	c.waitUntilDurable()
 }
 
@@ -91,7 +91,7 @@ func TestFullTmpfsMovesStoreToDisk(t *testing.T) {
 		t.Skipf("this user cannot mount a tmpfs: %v", err)
 	}
 	c := startCluster(t, "auto", "--store-memory-dir", directory)
-	c.requireState(medium.Memory, 1)
+	c.requireState(storefiles.Memory, 1)
 	path := c.getMemoryPath()
 	filler, err := os.Create(filepath.Join(directory, "filler"))
 	c.requireNoError(err)
@@ -108,7 +108,7 @@ func TestFullTmpfsMovesStoreToDisk(t *testing.T) {
 	c.writeRows()
 	c.requireNoError(c.replica.Signal(unix.SIGCONT))
 	c.requireMoveToDisk(path, directory)
-	if status := c.requireState(medium.Disk, 0); !strings.Contains(status.StoreMedium.Reason, "are needed") {
+	if status := c.requireState(storefiles.Disk, 0); !strings.Contains(status.StoreMedium.Reason, "are needed") {
 		t.Fatalf("after a start with a small tmpfs, the reason for the medium is %q", status.StoreMedium.Reason)
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -16,14 +16,14 @@ func TestRenamedDatabaseNeedsNoSeed(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		source, encoding, oldName, newName string
-		storeMedium                        medium.Kind
+		storeMedium                        storefiles.Kind
 	}{
-		{"auto", "UTF8", "postgres", "freight", medium.Memory},
-		{"pgoutput", "UTF8", "postgres", "frächt", medium.Disk},
-		{"pgoutput", "UTF8", "freight", "postgres", medium.Disk},
-		{"pgoutput", "LATIN1", "freight", "frächt", medium.Disk},
-		{"auto", "LATIN1", "g\xfcter", "fr\xe4cht", medium.Memory}, // These names are not UTF-8.
-		{"auto", "EUC_JP", "貨物", "日本", medium.Disk},                // These are invalid in the database's encoding.
+		{"auto", "UTF8", "postgres", "freight", storefiles.Memory},
+		{"pgoutput", "UTF8", "postgres", "frächt", storefiles.Disk},
+		{"pgoutput", "UTF8", "freight", "postgres", storefiles.Disk},
+		{"pgoutput", "LATIN1", "freight", "frächt", storefiles.Disk},
+		{"auto", "LATIN1", "g\xfcter", "fr\xe4cht", storefiles.Memory}, // These names are not UTF-8.
+		{"auto", "EUC_JP", "貨物", "日本", storefiles.Disk},                // These are invalid in the database's encoding.
 	} {
 		t.Run(test.encoding+"_"+url.QueryEscape(test.newName), func(t *testing.T) {
 			t.Parallel()

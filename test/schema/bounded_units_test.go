@@ -4,14 +4,14 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
 func TestFirstBatchOfABacklogIsSmall(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE item (id serial PRIMARY KEY)", StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE item (id serial PRIMARY KEY)", StoreMedium: storefiles.Disk})
 	testsupport.RequireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, `DO $$ BEGIN FOR number IN 1 .. 100 LOOP
 		SET LOCAL synchronous_commit = off; INSERT INTO item SELECT FROM generate_series(1, 50); COMMIT; END LOOP; END $$`)

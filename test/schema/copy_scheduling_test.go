@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
@@ -62,7 +62,7 @@ func TestLongCopiesNeitherDelayASmallOneNorRestart(t *testing.T) {
 
 func TestCopyFinishesAfterItsProcessHangsAsleep(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE copied AS SELECT 1 AS id", StoreMedium: medium.Disk})
+	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE copied AS SELECT 1 AS id", StoreMedium: storefiles.Disk})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	path := filepath.Join(c.Replicas[0].StoreDirectory(), "data", "hang")
 	testsupport.RequireNoError(t, syscall.Mkfifo(path, 0))

@@ -55,7 +55,7 @@ func checkReadsDuringRoleChanges(t *testing.T, openingSQL string) {
 		for range 3 {
 			expected := changeCount.Load() + 200
 			pgtest.WaitUntil(t, "the roles change", func() bool { return changeCount.Load() > expected+2 })
-			if actual := queryAsAlice(t, c.Replicas[0].DSN(), demandFresh, fmt.Sprintf("SELECT count(*) > %d FROM salary", expected)); actual != "true" {
+			if actual := queryAsAlice(t, c.Replicas[0].DSN(), requirementFresh, fmt.Sprintf("SELECT count(*) > %d FROM salary", expected)); actual != "true" {
 				t.Fatalf("a fresh read gives %s, expected true", actual)
 			}
 		}

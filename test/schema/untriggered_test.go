@@ -45,7 +45,7 @@ func queryAsAlice(t *testing.T, dsn, setup, sql string) string {
 	return result
 }
 
-const demandFresh = "SET slipstream.max_staleness = 0; SET slipstream.wait_timeout = '1min'"
+const requirementFresh = "SET slipstream.max_staleness = 0; SET slipstream.wait_timeout = '1min'"
 
 func TestRoleCaptureFailsClosed(t *testing.T) {
 	t.Parallel()
@@ -54,7 +54,7 @@ func TestRoleCaptureFailsClosed(t *testing.T) {
 		primary, replicaDSN := c.ConnectPrimary(t), c.Replicas[0].DSN()
 		checkResult := func(expected string) {
 			t.Helper()
-			if actual := queryAsAlice(t, replicaDSN, demandFresh, "SELECT count(*) FROM salary"); actual != expected {
+			if actual := queryAsAlice(t, replicaDSN, requirementFresh, "SELECT count(*) FROM salary"); actual != expected {
 				t.Fatalf("alice got %s, expected %s", actual, expected)
 			}
 		}
@@ -65,7 +65,7 @@ func TestRoleCaptureFailsClosed(t *testing.T) {
 		pgtest.Exec(t, primary, "GRANT payroll TO alice; ALTER ROLE alice PASSWORD 'rotated'")
 		checkResultAfterHeartbeat := func(expected string) {
 			t.Helper()
-			pgtest.Exec(t, c.ConnectReplica(t, 0), demandFresh+"; TABLE salary") // A login demands no freshness.
+			pgtest.Exec(t, c.ConnectReplica(t, 0), requirementFresh+"; TABLE salary") // A login demands no freshness.
 			checkResult(expected)
 		}
 		checkResultAfterHeartbeat("SQLSTATE 28P01")
@@ -90,15 +90,15 @@ func TestRoleCaptureFailsClosed(t *testing.T) {
 		pgtest.WaitUntil(t, "the relay's status names the failure", func() bool {
 			return strings.Contains(c.GetRelayStatus(t, 0).Reason, "capture") && c.GetReplicaStatus(t, 0).State == admin.ReplicaStale
 		})
-		demand := "SET slipstream.max_staleness = '1s'; SET slipstream.wait_timeout = 0"
+		requirement := "SET slipstream.max_staleness = '1s'; SET slipstream.wait_timeout = 0"
 		if source == "wal" {
-			demand = "SET slipstream.max_staleness = 'off'"
+			requirement = "SET slipstream.max_staleness = 'off'"
 			testsupport.RequireNoError(t, c.Replicas[0].Restart())
 			pgtest.WaitUntil(t, "the restarted replica suspends its snapshots", func() bool {
-				return queryAsAlice(t, replicaDSN, demand, "SELECT 1") != "SQLSTATE " && strings.Contains(c.GetReplicaStatus(t, 0).Reason, "capture a role change")
+				return queryAsAlice(t, replicaDSN, requirement, "SELECT 1") != "SQLSTATE " && strings.Contains(c.GetReplicaStatus(t, 0).Reason, "capture a role change")
 			})
 		}
-		if actual := queryAsAlice(t, replicaDSN, demand, "SELECT count(*) FROM salary"); !strings.HasPrefix(actual, "SQLSTATE") {
+		if actual := queryAsAlice(t, replicaDSN, requirement, "SELECT count(*) FROM salary"); !strings.HasPrefix(actual, "SQLSTATE") {
 			t.Errorf("alice read %s rows while her revocation could not be captured, expected a refusal", actual)
 		}
 		// The new process does not know the commit, so a heartbeat has to end the suspension.
@@ -130,20 +130,20 @@ func TestRevocationsKeepCommitOrder(t *testing.T) {
 			{"salary", "GRANT payroll TO alice", "DELETE FROM pg_auth_members WHERE member = 'alice'::regrole"},
 			{"guarded", "ALTER ROLE alice BYPASSRLS", "ALTER ROLE alice NOBYPASSRLS"},
 		} {
-			for _, demand := range []string{"max_staleness", "min_lsn"} {
+			for _, requirement := range []string{"max_staleness", "min_lsn"} {
 				id++
 				query := fmt.Sprintf("SELECT count(*) FROM %s WHERE abs(id) = %d", step.table, id)
 				pgtest.Exec(t, primary, fmt.Sprintf("%s; INSERT INTO %s VALUES (%d)", step.grant, step.table, id))
-				if actual := queryAsAlice(t, replicaDSN, demandFresh, query); actual != "1" {
+				if actual := queryAsAlice(t, replicaDSN, requirementFresh, query); actual != "1" {
 					t.Errorf("after %s alice got %s, expected 1", step.grant, actual)
 				}
 				pgtest.Exec(t, primary, fmt.Sprintf("BEGIN; %s; INSERT INTO %s VALUES (-%d); COMMIT", step.revoke, step.table, id))
-				setup := demandFresh
-				if demand == "min_lsn" {
+				setup := requirementFresh
+				if requirement == "min_lsn" {
 					setup += pgtest.QueryValue[string](t, primary, "SELECT format('; SET slipstream.max_staleness = off; SET slipstream.min_lsn = %L', pg_current_wal_insert_lsn())")
 				}
 				if actual, expected := queryAsAlice(t, replicaDSN, setup, query), queryAsAlice(t, c.PrimaryDSN, "", query); actual != expected {
-					t.Errorf("after %s and with %s alice got %s, expected %s", step.revoke, demand, actual, expected)
+					t.Errorf("after %s and with %s alice got %s, expected %s", step.revoke, requirement, actual, expected)
 				}
 			}
 			// The decoder must follow these catalogs into their new files.
@@ -152,9 +152,9 @@ func TestRevocationsKeepCommitOrder(t *testing.T) {
 		for _, setting := range []string{"ROLE alice", "DATABASE " + database, "ROLE alice IN DATABASE " + database} {
 			for _, action := range []string{"SET app.is_allowed = 'yes'", "RESET app.is_allowed"} {
 				pgtest.Exec(t, primary, "ALTER "+setting+" "+action)
-				pgtest.Exec(t, c.ConnectReplica(t, 0), demandFresh+"; TABLE salary") // Settings apply at the login.
+				pgtest.Exec(t, c.ConnectReplica(t, 0), requirementFresh+"; TABLE salary") // Settings apply at the login.
 				const query = "SELECT count(*) FROM guarded"
-				if actual, expected := queryAsAlice(t, replicaDSN, demandFresh, query), queryAsAlice(t, c.PrimaryDSN, "", query); actual != expected {
+				if actual, expected := queryAsAlice(t, replicaDSN, requirementFresh, query), queryAsAlice(t, c.PrimaryDSN, "", query); actual != expected {
 					t.Errorf("after ALTER %s %s alice got %s, expected %s", setting, action, actual, expected)
 				}
 			}
@@ -167,7 +167,7 @@ func TestRevocationsKeepCommitOrder(t *testing.T) {
 	})
 }
 
-// checkNoSnapshotLeaks reads without any demand, while a row exists only in the states in which alice may not read it.
+// checkNoSnapshotLeaks reads without any requirement, while a row exists only in the states in which alice may not read it.
 func checkNoSnapshotLeaks(t *testing.T, c *clustertest.Cluster) {
 	primary := c.ConnectPrimary(t)
 	alice, err := connectAsAlice(t.Context(), c.Replicas[0].DSN(), "password")
@@ -222,7 +222,7 @@ func checkRoleChangeSurvivesRestart(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
-func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
+func TestUncapturedChangesGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: payrollFixture + `
@@ -265,7 +265,7 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 				t.Fatalf("%s does not change the result %s", sql, expected)
 			}
 			pgtest.WaitUntil(t, "the replica follows "+sql, func() bool {
-				actual := queryAsAlice(t, c.Replicas[0].DSN(), demandFresh, query)
+				actual := queryAsAlice(t, c.Replicas[0].DSN(), requirementFresh, query)
 				if actual != expected && !strings.HasPrefix(actual, "SQLSTATE") {
 					t.Fatalf("after %s the replica returned %s, expected %s or a refusal", sql, actual, expected)
 				}

@@ -16,8 +16,8 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
-	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 )
 
 // Timeout bounds each wait of this package. It allows for the race detector on two busy cores.
@@ -40,8 +40,8 @@ type Options struct {
 	PrimaryDSN                     string
 	PrimarySettings, StoreSettings map[string]string
 	InitdbArguments                []string
-	// StoreMedium defaults to $SLIPSTREAM_TEST_STORE_MEDIUM, and without that to medium.Disk.
-	StoreMedium medium.Kind
+	// StoreMedium defaults to $SLIPSTREAM_TEST_STORE_MEDIUM, and without that to storefiles.Disk.
+	StoreMedium storefiles.Kind
 	// ReplicaArguments are appended to each replica's command line.
 	ReplicaArguments []string
 	// ConfigureNode may change a node's configuration before its first start.
@@ -104,7 +104,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		Directory: t.TempDir(), Executable: executable, PrimaryDSN: options.PrimaryDSN, Source: options.Source,
 		RelayCount: max(0, cmp.Or(options.RelayCount, 1)), ReplicaCount: max(0, cmp.Or(options.ReplicaCount, 1)),
 		PrimarySettings: GetSmallPrimarySettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
-		InitdbArguments: options.InitdbArguments, StoreMedium: cmp.Or(options.StoreMedium, medium.Kind(os.Getenv("SLIPSTREAM_TEST_STORE_MEDIUM")), medium.Disk),
+		InitdbArguments: options.InitdbArguments, StoreMedium: cmp.Or(options.StoreMedium, storefiles.Kind(os.Getenv("SLIPSTREAM_TEST_STORE_MEDIUM")), storefiles.Disk),
 		PreparePrimary: func(ctx context.Context, dsn string) error {
 			conn, err := pgx.Connect(ctx, dsn)
 			if err != nil {

@@ -5,14 +5,14 @@ import (
 	"strings"
 )
 
-// NonASCIIMark is the mark of a text with a character outside ASCII.
-const NonASCIIMark TokenHash = 1
+// NonASCIIToken is the mark of a text with a character outside ASCII.
+const NonASCIIToken TokenHash = 1
 
 // markedSymbols are the operator characters that no keyword stands for, as LIKE does for ~~ and IN for =.
 const markedSymbols = "+-*/%^&|#@?`"
 
-// GetSymbolMark returns a mark of every text that contains name, if name has one of markedSymbols.
-func GetSymbolMark(name string) (mark TokenHash, ok bool) {
+// GetSymbolToken returns a mark of every text that contains name, if name has one of markedSymbols.
+func GetSymbolToken(name string) (syntheticToken TokenHash, ok bool) {
 	if index := strings.IndexAny(name, markedSymbols); index >= 0 {
 		return TokenHash(name[index]), true
 	}
@@ -49,8 +49,8 @@ var (
 	typeSuffixPattern = regexp.MustCompile(`^(?i)%\s*((row)?type\b|/\*|--)`)
 )
 
-// AppendNameMarks appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
-func AppendNameMarks(words []TokenHash, text string) []TokenHash {
+// AppendNameTokens appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
+func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 	var previous TokenHash
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
@@ -90,13 +90,13 @@ func AppendNameMarks(words []TokenHash, text string) []TokenHash {
 		previous, separator = word, 0
 	}
 	if hasNonASCII {
-		words = append(words, NonASCIIMark)
+		words = append(words, NonASCIIToken)
 	}
-	return appendConstantMarks(appendUseMarks(words, text), text)
+	return appendConstantTokens(appendUseTokens(words, text), text)
 }
 
-// appendConstantMarks appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.
-func appendConstantMarks(words []TokenHash, text string) []TokenHash {
+// appendConstantTokens appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.
+func appendConstantTokens(words []TokenHash, text string) []TokenHash {
 	firstIndex := len(words)
 	var isInIdentifier, hasComment bool
 	for index := 0; index < len(text); index++ {

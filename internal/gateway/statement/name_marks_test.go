@@ -14,7 +14,7 @@ func TestTypeMarkNeedsThePositionOfAType(t *testing.T) {
 			"SELECT 1 ORDER BY account;", "DECLARE a int; BEGIN PERFORM 1 ORDER BY account; END"},
 	} {
 		for _, text := range texts {
-			if actual := slices.Contains(AppendNameMarks(nil, text), word.ToType()); actual != expected {
+			if actual := slices.Contains(AppendNameTokens(nil, text), word.ToType()); actual != expected {
 				t.Errorf("%s: has the type mark: %t, expected %t", text, actual, expected)
 			}
 		}

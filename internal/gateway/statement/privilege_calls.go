@@ -8,11 +8,11 @@ import (
 	"slipstream/internal/change"
 )
 
-// PrivilegeCallMark is the mark of a text that names a privilege function.
-const PrivilegeCallMark TokenHash = 2
+// PrivilegeCallToken is the mark of a text that names a privilege function.
+const PrivilegeCallToken TokenHash = 2
 
-// SessionUserCallMark is the mark of a text that passes session_user to a privilege function.
-const SessionUserCallMark TokenHash = 3
+// SessionUserCallToken is the mark of a text that passes session_user to a privilege function.
+const SessionUserCallToken TokenHash = 3
 
 // privilegeFunctionClasses holds the built-in functions that report a privilege. Those of change.PrivilegeClassRole follow only the changes of roles.
 var privilegeFunctionClasses = map[string]change.PrivilegeClass{
@@ -63,26 +63,26 @@ const (
 	ArgumentPrivilege PrivilegeArgumentKind = "privilege"
 )
 
-// getBaseMark returns the word whose exclusive or with that of a value is the mark of a call with that value.
-func (a PrivilegeArgument) getBaseMark() TokenHash {
+// getBaseToken returns the word whose exclusive or with that of a value is the mark of a call with that value.
+func (a PrivilegeArgument) getBaseToken() TokenHash {
 	if a.HasOtherRole {
 		return hashName(string(a.Kind) + "_other_" + string(a.Class))
 	}
 	return hashName(string(a.Kind) + "_own_" + string(a.Class))
 }
 
-// ListMarks returns marks of which each call has one if its argument can be one of names. Nil stands for all names.
-func (a PrivilegeArgument) ListMarks(names []string) map[TokenHash]bool {
-	base := a.getBaseMark()
-	marks := map[TokenHash]bool{base ^ unknownValueWord: true, base ^ anyValueWord: names == nil}
+// ListTokens returns marks of which each call has one if its argument can be one of names. Nil stands for all names.
+func (a PrivilegeArgument) ListTokens(names []string) map[TokenHash]bool {
+	base := a.getBaseToken()
+	syntheticTokens := map[TokenHash]bool{base ^ unknownValueWord: true, base ^ anyValueWord: names == nil}
 	for _, name := range names {
-		marks[base^append(AppendWords(nil, name), anyValueWord)[0]] = true
+		syntheticTokens[base^append(AppendWords(nil, name), anyValueWord)[0]] = true
 	}
-	return marks
+	return syntheticTokens
 }
 
-// appendMarks appends the marks of a call whose argument has the given text. pattern captures its value if it is a constant.
-func (a PrivilegeArgument) appendMarks(marks []TokenHash, text string, pattern *regexp.Regexp) []TokenHash {
+// appendTokens appends the marks of a call whose argument has the given text. pattern captures its value if it is a constant.
+func (a PrivilegeArgument) appendTokens(syntheticTokens []TokenHash, text string, pattern *regexp.Regexp) []TokenHash {
 	var values []TokenHash
 	if match := pattern.FindStringSubmatch(text); match != nil {
 		values = AppendWords(nil, match[1])
@@ -91,13 +91,13 @@ func (a PrivilegeArgument) appendMarks(marks []TokenHash, text string, pattern *
 		values = append(values, unknownValueWord)
 	}
 	for _, value := range append(values, anyValueWord) {
-		marks = append(marks, a.getBaseMark()^value)
+		syntheticTokens = append(syntheticTokens, a.getBaseToken()^value)
 	}
-	return marks
+	return syntheticTokens
 }
 
-// ListPrivilegeMarks returns the marks of the calls of privilege functions in text, whose words are given.
-func ListPrivilegeMarks(text string, words []TokenHash) (marks []TokenHash) {
+// ListPrivilegeTokens returns the marks of the calls of privilege functions in text, whose words are given.
+func ListPrivilegeTokens(text string, words []TokenHash) (syntheticTokens []TokenHash) {
 	if !slices.ContainsFunc(words, func(word TokenHash) bool { return slices.Contains(privilegeFunctionWords, word) }) {
 		return nil
 	}
@@ -123,15 +123,15 @@ func ListPrivilegeMarks(text string, words []TokenHash) (marks []TokenHash) {
 		}
 		hasOtherRole := !sessionRolePattern.MatchString(arguments[0])
 		if !hasOtherRole && strings.HasPrefix(arguments[0], "session_user") {
-			marks = append(marks, SessionUserCallMark)
+			syntheticTokens = append(syntheticTokens, SessionUserCallToken)
 		} else if hasOtherRole {
-			marks = PrivilegeArgument{change.PrivilegeClassRole, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
-			marks = PrivilegeArgument{class, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
+			syntheticTokens = PrivilegeArgument{change.PrivilegeClassRole, true, ArgumentRole}.appendTokens(syntheticTokens, arguments[0], constantNamePattern)
+			syntheticTokens = PrivilegeArgument{class, true, ArgumentRole}.appendTokens(syntheticTokens, arguments[0], constantNamePattern)
 		}
-		marks = PrivilegeArgument{class, hasOtherRole, ArgumentObject}.appendMarks(marks, arguments[1], constantNamePattern)
-		marks = PrivilegeArgument{class, hasOtherRole, ArgumentPrivilege}.appendMarks(marks, arguments[countWithoutRole], constantPrivilegesPattern)
+		syntheticTokens = PrivilegeArgument{class, hasOtherRole, ArgumentObject}.appendTokens(syntheticTokens, arguments[1], constantNamePattern)
+		syntheticTokens = PrivilegeArgument{class, hasOtherRole, ArgumentPrivilege}.appendTokens(syntheticTokens, arguments[countWithoutRole], constantPrivilegesPattern)
 	}
-	return CompactWords(append(marks, PrivilegeCallMark))
+	return CompactWords(append(syntheticTokens, PrivilegeCallToken))
 }
 
 // maxArgumentListSize keeps the time linear in the size of a text with nested or unterminated calls.

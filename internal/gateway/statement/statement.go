@@ -154,8 +154,8 @@ func (s *Scanner) Next() Statement {
 	}
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
-		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]TokenHash, 0, 16), text), text))
-		statement.Words = append(statement.Words, ListPrivilegeMarks(text, statement.Words)...)
+		statement.Words = CompactWords(AppendNameTokens(AppendWords(make([]TokenHash, 0, 16), text), text))
+		statement.Words = append(statement.Words, ListPrivilegeTokens(text, statement.Words)...)
 		if statement.Command == CommandPrepare {
 			statement.CodeCommands = s.dialect.FindPreparedCommands(s.input[offset:s.current.offset])
 		} else if FindPossibleCommands(statement.Words) != 0 {
@@ -170,7 +170,7 @@ func (s *Statement) ConvertToQuery() {
 	wasQuery := s.Kind == Query
 	s.SoleCall, s.SetsOnlySession = 0, false
 	if !wasQuery {
-		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendNameMarks(AppendWords(nil, s.Text), s.Text))
+		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendNameTokens(AppendWords(nil, s.Text), s.Text))
 		s.CodeCommands = FindPossibleCommands(s.Words)
 	}
 	s.HasEffects, s.HidesNames, s.TakesNoSnapshot, s.IsRepeatable = true, s.HidesNames || !wasQuery, false, false

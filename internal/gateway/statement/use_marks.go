@@ -23,8 +23,8 @@ func hashNonASCIIRun(text string) (hash TokenHash, size int) {
 	return hash, size
 }
 
-// appendUseMarks appends the marks of relations, and those of the runs of bytes outside ASCII.
-func appendUseMarks(words []TokenHash, text string) []TokenHash {
+// appendUseTokens appends the marks of relations, and those of the runs of bytes outside ASCII.
+func appendUseTokens(words []TokenHash, text string) []TokenHash {
 	var hasClause, hasComment, isRelationNext bool
 	var adjacent TokenHash // the run of ASCII characters that ends at index, or 0
 	for index := 0; index < len(text); {
@@ -56,35 +56,35 @@ func appendUseMarks(words []TokenHash, text string) []TokenHash {
 	return words
 }
 
-// GetCallMark returns a mark of every text that calls the function name, or 0. With isEncoded, the text must have name's encoding.
-func GetCallMark(name string) (mark TokenHash, isEncoded bool) {
+// GetCallToken returns a mark of every text that calls the function name, or 0. With isEncoded, the text must have name's encoding.
+func GetCallToken(name string) (syntheticToken TokenHash, isEncoded bool) {
 	if name != "" && name[len(name)-1] >= 0x80 {
-		marks := appendUseMarks(nil, name+"(")
-		return marks[len(marks)-1], true
+		syntheticTokens := appendUseTokens(nil, name+"(")
+		return syntheticTokens[len(syntheticTokens)-1], true
 	} else if words := AppendWords(nil, name+"("); len(words) > 0 {
 		return words[len(words)-1], false
 	}
-	return getAnyMark(name)
+	return getAnyToken(name)
 }
 
-// GetRelationMark is GetCallMark for a text that reads the relation name.
-func GetRelationMark(name string) (mark TokenHash, isEncoded bool) {
+// GetRelationToken is GetCallToken for a text that reads the relation name.
+func GetRelationToken(name string) (syntheticToken TokenHash, isEncoded bool) {
 	if word, size := HashLeadingRun(name); size > 0 {
 		return word.ToRelation(), false
 	}
-	return getAnyMark(name)
+	return getAnyToken(name)
 }
 
-// GetFieldMark is GetCallMark for a text that calls the function name as a field of its argument.
-func GetFieldMark(name string) (mark TokenHash, isEncoded bool) {
+// GetFieldToken is GetCallToken for a text that calls the function name as a field of its argument.
+func GetFieldToken(name string) (syntheticToken TokenHash, isEncoded bool) {
 	if word, size := HashLeadingRun(name); size > 0 {
 		return word.ToQuoted(), false
 	}
-	return getAnyMark(name)
+	return getAnyToken(name)
 }
 
-// getAnyMark is GetCallMark for a text that contains name.
-func getAnyMark(name string) (mark TokenHash, isEncoded bool) {
+// getAnyToken is GetCallToken for a text that contains name.
+func getAnyToken(name string) (syntheticToken TokenHash, isEncoded bool) {
 	for index := range len(name) {
 		if word, size := hashNonASCIIRun(name[index:]); size > 0 {
 			return word, true

@@ -68,5 +68,5 @@ func CompactWords(words []TokenHash) []TokenHash {
 func (d Dialect) ListWords(text string) []TokenHash {
 	text = d.Encoding.maskTrailBytes(text)
 	words := AppendWords(nil, text)
-	return CompactWords(append(ListPrivilegeMarks(text, words), words...))
+	return CompactWords(append(ListPrivilegeTokens(text, words), words...))
 }

@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -45,7 +45,7 @@ func (a *activity) evaluate(now time.Time) bool {
 	}
 	var cpuTime time.Duration
 	if elapsed <= time.Duration(a.requestCount)*maxInterval {
-		cpuTime = processors.ReadCPUTime(a.processID)
+		cpuTime = scheduling.ReadCPUTime(a.processID)
 	}
 	a.isBusy = cpuTime != 0 && a.startCPUTime != 0 && cpuTime-a.startCPUTime <= time.Duration(a.requestCount)*maxRequestCPUTime
 	a.isBusy = a.isBusy || a.pool.PinsEverySession

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 // tickInterval is how often a loop resumes all its tasks, which then check their deadlines.
@@ -73,7 +73,7 @@ func (l *loop) stop() {
 
 func (l *loop) run() {
 	defer close(l.stopped)
-	defer processors.Reserve()()
+	defer scheduling.Reserve()()
 	// The thread must outlive the loop: if it has started the store, its exit would send the store the parent-death signal.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -81,7 +81,7 @@ func (l *loop) run() {
 	if unix.SchedGetaffinity(0, &originalCPUs) == nil && pinToCPU(0, l.cpu) == nil {
 		defer func() { _ = unix.SchedSetaffinity(0, &originalCPUs) }()
 	}
-	waiter := eventWaiter{epoll: l.epoll, maySpin: processors.GetCount() >= runtime.NumCPU()}
+	waiter := eventWaiter{epoll: l.epoll, maySpin: scheduling.GetCount() >= runtime.NumCPU()}
 	for lastTick := time.Now(); ; {
 		var events []unix.EpollEvent
 		events, l.now = waiter.wait(l.executingCount > 0)

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 // sessionsPerCPU is the mean number of busy sessions up to which a quarter of the CPUs get no loop. Loops
@@ -81,7 +81,7 @@ func (p *LoopPool) findLeastUsedCPU(cpus []int) int {
 func (p *LoopPool) acquireLoop(cpus []int) (*loop, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.processorCount = processors.GetCount()
+	p.processorCount = scheduling.GetCount()
 	cpu := p.findLeastUsedCPU(cpus)
 	if p.loops[cpu] == nil {
 		started, err := startLoop(cpu)

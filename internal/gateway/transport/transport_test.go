@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/testsupport"
 )
 
@@ -211,13 +211,13 @@ func TestOnlyFrequentCheapRequestsMakeASessionBusy(t *testing.T) {
 		"frequent, but expensive": {3 * time.Millisecond, 2 * time.Millisecond, true, false},
 	} {
 		s := startSession(t, NewLoopPool())
-		for processors.ReadCPUTime(s.processID) == 0 { // The kernel has not yet accounted for the new process.
+		for scheduling.ReadCPUTime(s.processID) == 0 { // The kernel has not yet accounted for the new process.
 			time.Sleep(time.Millisecond)
 		}
 		const requestCount = 100
 		now, a := time.Now(), &s.activity
 		a.isBusy, a.requestCount, a.windowStart = test.wasBusy, requestCount, now.Add(-requestCount*test.interval)
-		a.startCPUTime = processors.ReadCPUTime(s.processID) - requestCount*test.cpuTime
+		a.startCPUTime = scheduling.ReadCPUTime(s.processID) - requestCount*test.cpuTime
 		if a.evaluate(now); a.isBusy != test.expected {
 			t.Errorf("%s: isBusy is %t, expected %t", name, a.isBusy, test.expected)
 		}

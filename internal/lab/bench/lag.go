@@ -99,7 +99,7 @@ func appendLags(lags []time.Duration, markerCount int, offset time.Duration) []t
 	return lags
 }
 
-// lagProbe polls one replica for the newest marker, with the replica's default freshness demand.
+// lagProbe polls one replica for the newest marker, with the replica's default freshness requirement.
 type lagProbe struct {
 	schedule markerSchedule
 	// seenCount is len(lags), for other goroutines.

@@ -9,7 +9,7 @@ import (
 
 	"slipstream/internal/lab/job"
 	"slipstream/internal/lab/workload"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 // The systems whose replicas a run can measure.
@@ -59,7 +59,7 @@ type Options struct {
 	ReplicaCount     int               `json:"replicas"`
 	RelayCount       int               `json:"relays"`
 	Source           string            `json:"source"`
-	StoreMedium      medium.Kind       `json:"store_medium"`
+	StoreMedium      storefiles.Kind   `json:"store_medium"`
 	Peers            []string          `json:"peers"`
 	PeerReplicaCount int               `json:"peer_replicas"`
 	PrimarySettings  map[string]string `json:"primary_settings,omitempty"`
@@ -174,7 +174,7 @@ func NewOptions(scenarioName string) (Options, error) {
 		return Options{}, err
 	}
 	options := Options{
-		Scenario: scenario.Name, ReplicaCount: 3, RelayCount: 1, Source: "auto", StoreMedium: medium.Auto, PeerReplicaCount: 1,
+		Scenario: scenario.Name, ReplicaCount: 3, RelayCount: 1, Source: "auto", StoreMedium: storefiles.Auto, PeerReplicaCount: 1,
 		Dataset:     workload.Dataset{ShipmentCount: 5_000_000, CustomerCount: 100_000},
 		BookingRate: 40_000, ZipfExponent: moderateSkew, BacklogCount: 3_000_000,
 		RebillCount: 1, RoundCount: 1, RebillSavepoint: true, RebillContention: true,

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 // maxTimelinePoints bounds a system's lag timeline. Each point is the maximum of its markers, so no peak is lost.
@@ -156,7 +156,7 @@ func (l *loadRun) addMediumFigures(replicas []ReplicaResult) {
 	var imageCounts []uint64
 	var fileBytes, imageBytes int64
 	for _, replica := range replicas {
-		if status := replica.StoreMedium; status.Kind == string(medium.Memory) {
+		if status := replica.StoreMedium; status.Kind == string(storefiles.Memory) {
 			imageCounts, fileBytes, imageBytes = append(imageCounts, status.ImageCount), max(fileBytes, status.FileBytes), max(imageBytes, status.ImageBytes)
 		}
 	}

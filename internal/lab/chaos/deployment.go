@@ -15,7 +15,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 const startTimeout = 10 * time.Minute
@@ -71,9 +71,9 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	primarySettings, storeSettings := buildServerSettings(options)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	executable, storeMedium := options.Executable, cmp.Or(options.StoreMedium, medium.Disk)
+	executable, storeMedium := options.Executable, cmp.Or(options.StoreMedium, storefiles.Disk)
 	if options.PreviousExecutable != "" {
-		executable, storeMedium = options.getExecutableLink(), medium.Disk
+		executable, storeMedium = options.getExecutableLink(), storefiles.Disk
 		if err := replaceSymlink(options.PreviousExecutable, executable); err != nil {
 			return nil, errors.Join(err, d.close())
 		}
@@ -135,7 +135,7 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		if config.Role == cluster.RoleRelay {
 			relayNames[config.ListenAddress], relayAddresses[config.Name] = config.Name, config.ListenAddress
 		}
-		if config.Role == cluster.RoleReplica && d.options.Tmpfs && d.options.StoreMedium == medium.Memory {
+		if config.Role == cluster.RoleReplica && d.options.Tmpfs && d.options.StoreMedium == storefiles.Memory {
 			*failure = errors.Join(*failure, d.mountMemoryDirectory(config))
 		}
 		switch {

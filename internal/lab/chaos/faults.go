@@ -15,8 +15,8 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
 	"slipstream/internal/notify"
+	"slipstream/internal/storefiles"
 )
 
 const (
@@ -218,7 +218,7 @@ func damageDisk(i *injection) (err error) {
 	damages, isClean := relayDamages, i.drawBool()
 	if isClean {
 		err = i.stop()
-	} else if i.node.StoreMedium == medium.Memory && i.drawBool() {
+	} else if i.node.StoreMedium == storefiles.Memory && i.drawBool() {
 		err = i.killWithMemory()
 	} else {
 		err = i.kill(true)

@@ -12,7 +12,7 @@ import (
 
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/notify"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -43,7 +43,7 @@ func (r *recording) recordHostStalls(ctx context.Context) (err error) {
 			continue
 		}
 		current := sampleCPUTimes(r.listNodeProcesses())
-		nodeCPUShare := current.computeShareSince(previous, processors.GetCount())
+		nodeCPUShare := current.computeShareSince(previous, scheduling.GetCount())
 		for _, finished := range pending {
 			for _, stall := range finished.listStalls(nodeCPUShare) {
 				r.record(checker.Event{HostStall: &stall})
@@ -102,7 +102,7 @@ type cpuSample struct {
 func sampleCPUTimes(pids []int) cpuSample {
 	sample := cpuSample{time.Now(), map[int]time.Duration{}}
 	for _, pid := range pids {
-		sample.cpuTimeByPID[pid] = processors.ReadCPUTime(pid)
+		sample.cpuTimeByPID[pid] = scheduling.ReadCPUTime(pid)
 	}
 	return sample
 }

@@ -10,7 +10,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/crashpoint"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 var (
@@ -50,12 +50,12 @@ func listMemoryFaults() []faultKind {
 
 // changeMedium restarts a replica on disk and then in memory again, possibly while its files are moving.
 func changeMedium(i *injection) (err error) {
-	for _, kind := range []medium.Kind{medium.Disk, medium.Memory} {
+	for _, kind := range []storefiles.Kind{storefiles.Disk, storefiles.Memory} {
 		ending := i.random.IntN(3)
 		i.fault.Detail += fmt.Sprintf("to %s after %s; ", kind, []string{"a stop", "a kill", "a loss of memory"}[ending])
 		err = errors.Join(err, []func() error{i.stop, func() error { return i.kill(true) }, i.killWithMemory}[ending]())
 		i.node.StoreMedium = kind
-		if err = errors.Join(err, i.node.Start()); kind == medium.Disk {
+		if err = errors.Join(err, i.node.Start()); kind == storefiles.Disk {
 			i.waitForDuration()
 		}
 	}
@@ -84,7 +84,7 @@ func exhaustMemory(i *injection) error {
 	path := i.deployment.memoryDirectories[i.node.Index]
 	return errors.Join(fillDisk(path), retryUntilSuccess(ctx, func() error {
 		status, err := admin.GetStatus[admin.ReplicaStatus](ctx, i.node.AdminURL())
-		if status.StoreMedium.Kind != string(medium.Disk) {
+		if status.StoreMedium.Kind != string(storefiles.Disk) {
 			err = errors.Join(err, fmt.Errorf("the store has not moved to disk: %+v", status.StoreMedium))
 		}
 		return err

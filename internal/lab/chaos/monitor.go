@@ -13,8 +13,8 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/lab/workload"
-	"slipstream/internal/medium"
 	"slipstream/internal/notify"
+	"slipstream/internal/storefiles"
 )
 
 const (
@@ -79,7 +79,7 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	} else if status.RepairCount > previous.RepairCount { // Like a seed, it needs a fault that destroys data.
 		sample.Seeding, sample.Reason = true, "a repair instead of a seed: "+status.RepairReason
 	}
-	sample.Restoring = status.State == admin.ReplicaStarting && status.StoreMedium.Kind == string(medium.Memory)
+	sample.Restoring = status.State == admin.ReplicaStarting && status.StoreMedium.Kind == string(storefiles.Memory)
 	sample.Visible, sample.Durable = checker.LSN(status.VisibleLSN), checker.LSN(status.DurableLSN)
 	sample.WatchdogResolutions, sample.SpilledBytes = int64(status.WatchdogResolutions), int64(status.SpilledBytes)
 	sample.ReaderDeadlocks = int64(status.ReaderDeadlocks)

@@ -29,7 +29,7 @@ var readerMeanPauses = []time.Duration{40 * time.Millisecond, 200 * time.Millise
 
 var jobReaderMeanPauses = []time.Duration{50 * time.Millisecond, 500 * time.Millisecond}
 
-var stalenessDemands = []time.Duration{0, 0, time.Nanosecond, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second}
+var stalenessRequirements = []time.Duration{0, 0, time.Nanosecond, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second}
 
 // smallTables are cheap to read, so frequent reads of them catch short-lived states.
 var smallTables = []checker.Table{checker.Account, checker.Booking, checker.Claim, checker.Document, checker.Keyless}
@@ -47,8 +47,8 @@ type readRequest struct {
 	// usesNewFunction prepares a query that calls the function which after created.
 	usesNewFunction bool
 	// usesHeldCursor reads through a WITH HOLD cursor, whose query runs at the commit of an explicit transaction.
-	// With demandsInQuery, that query demands maxStaleness, and the session nothing.
-	usesHeldCursor, demandsInQuery bool
+	// With requirementsInQuery, that query demands maxStaleness, and the session nothing.
+	usesHeldCursor, requirementsInQuery bool
 	// pause follows the first query of an explicit transaction.
 	pause time.Duration
 }
@@ -80,7 +80,7 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 	defer r.close()
 	for notify.Sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanPause))) {
 		request := readRequest{
-			tables: smallTables, maxStaleness: stalenessDemands[random.IntN(len(stalenessDemands))],
+			tables: smallTables, maxStaleness: stalenessRequirements[random.IntN(len(stalenessRequirements))],
 			waitTimeout: time.Duration(random.IntN(3)) * 200 * time.Millisecond,
 			explicit:    random.IntN(2) == 0, useIndexes: random.IntN(4) == 0,
 		}
@@ -99,7 +99,7 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 		switch choice, created := random.IntN(10), log.latestFunction.Load(); {
 		case r.readsPreviousRelease:
 		case choice < 2:
-			request.usesHeldCursor, request.demandsInQuery, request.explicit = true, choice == 0, true
+			request.usesHeldCursor, request.requirementsInQuery, request.explicit = true, choice == 0, true
 		case choice == 2 && created != nil:
 			request.usesNewFunction, request.after = true, created
 		}
@@ -163,7 +163,7 @@ func (r *reader) sendQueries(ctx context.Context, conn *pgx.Conn, request readRe
 
 func fetchFromHeldCursor(ctx context.Context, conn *pgx.Conn, request readRequest, read *checker.Read) error {
 	sql := "CLOSE ALL; DECLARE digests CURSOR WITH HOLD FOR " + formatDigestQuery(replicaPositionSQL, request.tables)
-	if request.demandsInQuery {
+	if request.requirementsInQuery {
 		sql += fmt.Sprintf(" WHERE demand_staleness('%s')", formatStaleness(request.maxStaleness))
 	}
 	if _, err := conn.Exec(ctx, sql); err != nil {
@@ -188,7 +188,7 @@ func formatSettings(request readRequest, minLSN checker.LSN) string {
 	if request.explicit {
 		sql, set = "BEGIN; ", "SET LOCAL"
 	}
-	if !request.demandsInQuery {
+	if !request.requirementsInQuery {
 		maxStaleness = formatStaleness(request.maxStaleness)
 	}
 	return sql + fmt.Sprintf("%[1]s slipstream.max_staleness = '%[2]s'; %[1]s slipstream.min_lsn = '%[3]s'; "+

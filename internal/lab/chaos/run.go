@@ -18,8 +18,8 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
 	"slipstream/internal/notify"
+	"slipstream/internal/storefiles"
 )
 
 const historyFileName = "history.jsonl"
@@ -69,8 +69,8 @@ type Options struct {
 	WarmUp time.Duration
 	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.
 	Tmpfs bool
-	// StoreMedium defaults to medium.Disk. medium.Memory adds kinds of faults.
-	StoreMedium medium.Kind
+	// StoreMedium defaults to storefiles.Disk. storefiles.Memory adds kinds of faults.
+	StoreMedium storefiles.Kind
 	// PrimarySettings and StoreSettings override server parameters.
 	PrimarySettings, StoreSettings map[string]string
 }

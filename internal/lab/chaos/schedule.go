@@ -10,7 +10,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
-	"slipstream/internal/medium"
+	"slipstream/internal/storefiles"
 )
 
 const (
@@ -48,7 +48,7 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		count := len(selected)
 		for index := range faultKinds {
 			kind := &faultKinds[index]
-			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == medium.Memory || !kind.needsMemory) &&
+			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == storefiles.Memory || !kind.needsMemory) &&
 				(options.HasStandby || !kind.needsStandby)
 			if matches, _ := path.Match(pattern, kind.name); matches && isPossible {
 				selected = append(selected, kind)

@@ -105,7 +105,7 @@ type Read struct {
 	End   Time   `json:"end"`
 	// HasDDLTables is set if the read asked for a relation whose definition the workload changes.
 	HasDDLTables bool `json:"has_ddl_tables,omitempty"`
-	// MaxStaleness is the demanded slipstream.max_staleness; 0 means off, and 1 ns a demand of 0.
+	// MaxStaleness is the demanded slipstream.max_staleness; 0 means off, and 1 ns a requirement of 0.
 	MaxStaleness time.Duration `json:"max_staleness,omitempty"`
 	// MinLSN is the demanded slipstream.min_lsn, taken after AfterTransaction was acknowledged.
 	MinLSN           LSN   `json:"min_lsn,omitempty"`

@@ -45,7 +45,7 @@ func (h *History) selectTimeline(timeline int) *History {
 }
 
 // separateLostHistories returns the history of the last timeline and its oracle, and checks the reads that showed a lost one.
-// Such a read is a correct prefix of its timeline. It must meet its demands there and, taking the fork as its position, on the last timeline too.
+// Such a read is a correct prefix of its timeline. It must meet its requirements there and, taking the fork as its position, on the last timeline too.
 // A read that mixes timelines matches none, so it stays in the history, where it violates P1.
 func separateLostHistories(recorded *History) (*History, *oracle, []Violation, error) {
 	history := recorded.selectTimeline(len(recorded.Promotions))

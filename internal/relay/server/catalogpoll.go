@@ -94,7 +94,7 @@ func (p *catalogPoller) requireAudit() {
 	notify.Wake(p.auditWakeups)
 }
 
-// addCommit is source.Config.ReportUndescribed.
+// addCommit is source.Config.ReportUncaptured.
 func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	p.enqueueCommit(scope, xid, false)
 }

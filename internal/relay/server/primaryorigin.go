@@ -169,7 +169,7 @@ func (o *primaryOrigin) setIdentity(chosen identity) error {
 func (o *primaryOrigin) openSource() error {
 	config := source.Config{
 		PrimaryDSN: o.config.PrimaryDSN, SlotName: o.identity.getSlotName(), StateDirectory: filepath.Join(o.directory, "source"), Logger: o.config.Logger,
-		CompletePayload: o.catalogs.addSecrets, ReportUndescribed: o.catalogs.addCommit, Summarize: wal.Summarize, LogsLoads: true,
+		CompletePayload: o.catalogs.addSecrets, ReportUncaptured: o.catalogs.addCommit, Summarize: wal.Summarize, LogsLoads: true,
 	}
 	config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", config.SlotName)
 	if o.identity.Source == SourceWAL {

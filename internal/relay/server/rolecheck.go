@@ -108,7 +108,7 @@ func (c *roleChecker) CheckCommit(ctx context.Context, xid uint32) []byte {
 		return nil
 	}
 	c.needsMark = false
-	writes := description.UndescribedWrites{}
+	writes := description.UncapturedWrites{}
 	if c.hasChanged {
 		writes[description.CatalogWrite{Catalog: description.SharedCatalogs}] = xid
 	}

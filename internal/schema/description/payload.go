@@ -82,9 +82,9 @@ const (
 	ClassInventory Class = "inventory"
 	// ClassSeed has the snapshot of a seed.
 	ClassSeed Class = "seed"
-	// ClassUndescribed and ClassCaptured are explained in undescribed.go.
-	ClassUndescribed Class = "undescribed"
-	ClassCaptured    Class = "captured"
+	// ClassUncaptured and ClassCaptured are explained in uncaptured.go.
+	ClassUncaptured Class = "undescribed"
+	ClassCaptured   Class = "captured"
 )
 
 // Mode says how an entry changes the stored description.

@@ -46,11 +46,11 @@ var auditedCatalogs = slices.Concat(slices.Collect(maps.Values(describedCatalogs
 // IsAuditedCatalog reports whether a write to the catalog needs a description.
 func IsAuditedCatalog(name string) bool { return slices.Contains(auditedCatalogs, name) }
 
-// UndescribedWrites holds the writes of one transaction that no later payload has described, each with the subtransaction that made it first.
-type UndescribedWrites map[CatalogWrite]uint32
+// UncapturedWrites holds the writes of one transaction that no later payload has described, each with the subtransaction that made it first.
+type UncapturedWrites map[CatalogWrite]uint32
 
 // RemoveDescribed removes the writes that the Payload of a change.OpSchema describes.
-func (w UndescribedWrites) RemoveDescribed(encoded []byte) {
+func (w UncapturedWrites) RemoveDescribed(encoded []byte) {
 	if len(w) == 0 {
 		return
 	}
@@ -70,7 +70,7 @@ func (w UndescribedWrites) RemoveDescribed(encoded []byte) {
 
 // EncodeCommit returns the scopes that the transaction xid has changed without a description. Unless there
 // are none, it also returns the Payload of the change.OpSchema that tells replicas so.
-func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, encoded []byte) {
+func (w UncapturedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, encoded []byte) {
 	_, hasTemporaryRelation := w[CatalogWrite{Catalog: TemporaryRelations}]
 	_, hasIndex := w[CatalogWrite{Catalog: Indexes}]
 	var entries []string
@@ -88,7 +88,7 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enc
 		}
 		if !slices.Contains(scopes, scope) {
 			scopes = append(scopes, scope)
-			entries = append(entries, EncodeEvent(ClassUndescribed, xid, Fields{"scope": fmt.Appendf(nil, "%q", scope)}))
+			entries = append(entries, EncodeEvent(ClassUncaptured, xid, Fields{"scope": fmt.Appendf(nil, "%q", scope)}))
 		}
 	}
 	if len(scopes) == 0 {

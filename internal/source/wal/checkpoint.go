@@ -39,7 +39,7 @@ type savedTransaction struct {
 	Subtransactions           []xidGroup
 	IsPrepared, HasRows       bool
 	IsReplayed, PredatesSetup bool
-	Undescribed               description.UndescribedWrites
+	Undescribed               description.UncapturedWrites
 }
 
 // getStart returns the position from which resuming reads the WAL.

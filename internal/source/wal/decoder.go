@@ -35,7 +35,7 @@ type transaction struct {
 	predatesSetup bool
 	// hasCatalogChange is maintained only during the bootstrap.
 	hasCatalogChange bool
-	undescribed      description.UndescribedWrites
+	uncaptured       description.UncapturedWrites
 	loads            []load
 	// copyRequest is the latest one since the last schema change.
 	copyRequest copyRequest
@@ -101,7 +101,7 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 	for _, saved := range from.Transactions {
 		t := d.openTransaction(saved.XID)
 		t.isPrepared, t.hasRows, t.skipsRows, t.predatesSetup = saved.IsPrepared, saved.HasRows, saved.HasRows, saved.PredatesSetup
-		t.undescribed = maps.Clone(saved.Undescribed)
+		t.uncaptured = maps.Clone(saved.Undescribed)
 		for _, group := range saved.Subtransactions {
 			d.subtransactions.add(t, group)
 		}
@@ -223,10 +223,10 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 		}
 	}
 	commitTime := d.completion.Time
-	if t.isUndescribed() && !d.assembler.HasChanges(t.xid) { // The log of a pgoutput relay lacks this commit.
+	if t.isUncaptured() && !d.assembler.HasChanges(t.xid) { // The log of a pgoutput relay lacks this commit.
 		commitTime = -commitTime
 	}
-	if err := d.markUndescribedCommit(t, record.End); err != nil {
+	if err := d.markUncapturedCommit(t, record.End); err != nil {
 		return err
 	}
 	d.catalog.Commit(t.xid)
@@ -324,7 +324,7 @@ func (d *decoder) copyState() *checkpoint {
 	for xid, t := range d.transactions {
 		state.Transactions = append(state.Transactions, savedTransaction{
 			XID: xid, Subtransactions: t.listSubtransactions(), IsPrepared: t.isPrepared, HasRows: t.hasRows, PredatesSetup: t.predatesSetup,
-			Undescribed: maps.Clone(t.undescribed),
+			Undescribed: maps.Clone(t.uncaptured),
 		})
 	}
 	return state

@@ -130,7 +130,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	case table.Role == catalog.RoleMaterializedView:
 		return d.decodeMaterializedViewRows(t, record, table)
 	case table.Role == catalog.RoleInstallation:
-		clear(t.undescribed)
+		clear(t.uncaptured)
 		return nil
 	case table.Role == catalog.RoleCommandMarkers:
 		if _, data := d.findWholeTuple(record); string(data) == commandStartRow {
@@ -203,7 +203,7 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 			if t.copyRequest = (copyRequest{}); d.logsLoads && description.IsConcurrentRefresh(definition.Data()) {
 				return nil
 			}
-			t.undescribed.RemoveDescribed(definition.Data())
+			t.uncaptured.RemoveDescribed(definition.Data())
 			d.monitor.roleChanges.observePayload(t.xid, definition.Data())
 			if err := d.addPayload(t, record, definition.Data()); err != nil {
 				return err

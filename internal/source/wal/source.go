@@ -114,7 +114,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	if err != nil {
 		return err
 	}
-	d.monitor.report, d.logsLoads = s.config.ReportUndescribed, s.config.LogsLoads
+	d.monitor.report, d.logsLoads = s.config.ReportUncaptured, s.config.LogsLoads
 	checkpoints := newCheckpointer(s, live.lineage.History, from, retained.start, resumable)
 	_, checkpoints.awaitsLaterCommit = sink.(source.LogSink)
 	live.slot = s.config.SlotName

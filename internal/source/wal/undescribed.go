@@ -40,7 +40,7 @@ type tupleAddress struct {
 
 // catalogMonitor is the state that the decoder needs only to avoid needless audits, and so does not save.
 type catalogMonitor struct {
-	// report is nil or source.Config.ReportUndescribed.
+	// report is nil or source.Config.ReportUncaptured.
 	report func(scope capture.Scope, xid uint32)
 	// dependencyFile is that of pg_shdepend, which every temporary table writes, if it has been rewritten.
 	dependencyFile uint32
@@ -50,29 +50,29 @@ type catalogMonitor struct {
 }
 
 func (t *transaction) addWrite(write description.CatalogWrite, xid uint32) {
-	if t.undescribed == nil {
-		t.undescribed = description.UndescribedWrites{}
+	if t.uncaptured == nil {
+		t.uncaptured = description.UncapturedWrites{}
 	}
-	if _, isKnown := t.undescribed[write]; !isKnown {
-		t.undescribed[write] = xid
+	if _, isKnown := t.uncaptured[write]; !isKnown {
+		t.uncaptured[write] = xid
 	}
 }
 
 // dropWrites forgets the writes of the subtransaction xid and of its descendants.
 func (t *transaction) dropWrites(xid uint32) {
-	maps.DeleteFunc(t.undescribed, func(_ description.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
+	maps.DeleteFunc(t.uncaptured, func(_ description.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
 }
 
 // freezeWrites keeps the descriptions of later commands from removing the present writes.
 func (t *transaction) freezeWrites() {
-	for write, xid := range t.undescribed {
+	for write, xid := range t.uncaptured {
 		if write.Sub == frozenSub || !description.IsAuditedCatalog(write.Catalog) {
 			continue
 		}
-		delete(t.undescribed, write)
+		delete(t.uncaptured, write)
 		write.Sub = frozenSub
-		if earlierXID, isKnown := t.undescribed[write]; !isKnown || xlog.Precedes(xid, earlierXID) {
-			t.undescribed[write] = xid
+		if earlierXID, isKnown := t.uncaptured[write]; !isKnown || xlog.Precedes(xid, earlierXID) {
+			t.uncaptured[write] = xid
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (d *decoder) attributeSharedCatalogWrites() {
 	write := description.CatalogWrite{Catalog: description.SharedCatalogs}
 	for index := range d.completion.CountSubtransactions() {
 		t := d.transactions[d.completion.GetSubtransaction(index)]
-		if t == nil || t.hasRows || len(t.undescribed) != 1 || t.undescribed[write] == 0 {
+		if t == nil || t.hasRows || len(t.uncaptured) != 1 || t.uncaptured[write] == 0 {
 			continue
 		}
 		if d.closeTransaction(t); d.completion.Outcome == xlog.OutcomeCommit {
@@ -159,23 +159,23 @@ func (d *decoder) findWholeTuple(record *xlog.Record) (columnCount int, data []b
 	return columnCount, data
 }
 
-func (t *transaction) isUndescribed() bool {
-	if len(t.undescribed) == 0 {
+func (t *transaction) isUncaptured() bool {
+	if len(t.uncaptured) == 0 {
 		return false
 	}
-	scopes, _ := t.undescribed.EncodeCommit(t.xid)
+	scopes, _ := t.uncaptured.EncodeCommit(t.xid)
 	return len(scopes) > 0
 }
 
-// markUndescribedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
-func (d *decoder) markUndescribedCommit(t *transaction, position change.Position) error {
+// markUncapturedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
+func (d *decoder) markUncapturedCommit(t *transaction, position change.Position) error {
 	if d.monitor.roleChanges.isIncompleteCapture(t.xid) {
 		t.addWrite(description.CatalogWrite{Catalog: description.SharedCatalogs}, t.xid)
 	}
-	if len(t.undescribed) == 0 || d.monitor.report == nil || position <= d.after {
+	if len(t.uncaptured) == 0 || d.monitor.report == nil || position <= d.after {
 		return nil
 	}
-	scopes, payload := t.undescribed.EncodeCommit(t.xid)
+	scopes, payload := t.uncaptured.EncodeCommit(t.xid)
 	if len(scopes) == 0 || len(scopes) == 1 && scopes[0] == capture.ScopeAccess && !d.monitor.roleChanges.needsMark(d.completion.Time) {
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -102,5 +102,5 @@ func (b *TOASTBuffer) appendRange(output []byte, start, end int) []byte {
 		count := min(len(block), end-start)
 		parts, start = append(parts, block[:count]), start+count
 	}
-	return processors.AppendParts(output, parts...)
+	return scheduling.AppendParts(output, parts...)
 }

@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 )
 
 // zeroTornMapPages zeroes each page of a free space map or visibility map that fails its checksum, in the stopped store in directory.
@@ -21,7 +21,7 @@ import (
 // counts a checksum failure, which store.CheckPages takes for damage.
 func zeroTornMapPages(ctx context.Context, directory string) error {
 	var group errgroup.Group
-	group.SetLimit(processors.GetCount())
+	group.SetLimit(scheduling.GetCount())
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, _ error) error { // The server reports an unreadable directory.
 		if match := relationFilePattern.FindStringSubmatch(path); match != nil && strings.Contains(path, "_") {
 			segmentIndex, _ := strconv.ParseInt(match[1], 10, 64) // The first segment has no suffix.

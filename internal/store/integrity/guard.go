@@ -1,5 +1,5 @@
-// Package fileguard detects damage to the files of the store that PostgreSQL does not.
-package fileguard
+// Package integrity detects damage to the files of the store that PostgreSQL does not.
+package integrity
 
 import (
 	"context"

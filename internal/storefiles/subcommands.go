@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 	"runtime"
 	"syscall"
 
-	"slipstream/internal/medium/image"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
+	"slipstream/internal/storefiles/image"
 	"slipstream/internal/subprocess"
 )
 
@@ -78,7 +78,7 @@ func ServeImageJob(ctx context.Context, input io.Reader, output io.Writer) error
 	if request.Priority == lowPriority {
 		runtime.LockOSThread() // A priority belongs to a thread.
 		// Any other error only leaves the priority as it is.
-		waitWhile(ctx, lockTimeout, func() bool { return errors.Is(processors.LowerPriority(syscall.Gettid()), syscall.EAGAIN) })
+		waitWhile(ctx, lockTimeout, func() bool { return errors.Is(scheduling.LowerPriority(syscall.Gettid()), syscall.EAGAIN) })
 	}
 	if err := request.Run(ctx); err != nil {
 		return err

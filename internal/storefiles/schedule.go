@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"slipstream/internal/notify"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
 )
 
@@ -48,7 +48,7 @@ func (s *imageSchedule) getReplayTime() time.Duration {
 }
 
 func (s *imageSchedule) isDue() bool {
-	return s.getReplayTime().Seconds() >= (1-s.jitter)*maxReplayTime.Seconds()*float64(min(processors.GetCount(), replayProcessors))
+	return s.getReplayTime().Seconds() >= (1-s.jitter)*maxReplayTime.Seconds()*float64(min(scheduling.GetCount(), replayProcessors))
 }
 
 func (s *imageSchedule) start() { s.jitter = 0.35 + 0.55*rand.Float64() }

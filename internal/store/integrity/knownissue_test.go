@@ -1,4 +1,4 @@
-package fileguard
+package integrity
 
 import (
 	"fmt"

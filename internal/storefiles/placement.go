@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"context"
@@ -12,10 +12,10 @@ import (
 
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium/image"
 	"slipstream/internal/postgres"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/image"
 )
 
 // settingsFileName overrides the server's settings while its files are in memory. Page images would
@@ -198,7 +198,7 @@ func (m *Medium) restoreFiles(ctx context.Context) error {
 	startTime := time.Now()
 	restore := func(directory string) error {
 		defer crashpoint.Pass(crashpoint.AfterRestore)
-		return m.manifest.Restore(ctx, m.getImagePath(), directory, min(processors.GetCount(), maxImageWorkers))
+		return m.manifest.Restore(ctx, m.getImagePath(), directory, min(scheduling.GetCount(), maxImageWorkers))
 	}
 	fileBytes, _ := m.manifest.GetSizes()
 	err := os.RemoveAll(m.getStagingPath())

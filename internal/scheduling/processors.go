@@ -1,6 +1,6 @@
-// Package processors separates the Go runtime's processors for ordinary goroutines from those that threads keep while they wait.
+// Package scheduling separates the Go runtime's processors for ordinary goroutines from those that threads keep while they wait.
 // It also reads and limits the CPU use of other processes.
-package processors
+package scheduling
 
 import (
 	"os"

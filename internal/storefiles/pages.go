@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
 )
 
@@ -40,7 +40,7 @@ var (
 // verifyPages returns an error that wraps store.ErrDamaged if a page of the stopped store in directory fails its checksum.
 func verifyPages(ctx context.Context, directory string) error {
 	var group errgroup.Group
-	group.SetLimit(processors.GetCount())
+	group.SetLimit(scheduling.GetCount())
 	err := visitFiles(ctx, directory, func(path string, file *os.File) error {
 		match := relationFilePattern.FindStringSubmatch(path)
 		if match == nil || file == nil {

@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"cmp"
@@ -16,9 +16,9 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium/image"
 	"slipstream/internal/relay"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/image"
 )
 
 const logPrefix = "log-"

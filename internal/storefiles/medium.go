@@ -1,4 +1,4 @@
-// Package medium keeps a store's files on disk or in memory, and makes those in memory durable.
+// Package storefiles keeps a store's files on disk or in memory, and makes those in memory durable.
 //
 // In memory, the store's data directory is a symbolic link to a directory on a tmpfs. Its files outlive a crash of any
 // process, but not a power loss. So the disk holds a base image, which is an online backup of the store, and the change
@@ -11,7 +11,7 @@
 //  4. A store that is behind its log replays it, and is not published until it has reached the end.
 //
 // A restored store is a store whose disk is old. So whatever apply did apart from the log is safe to lose: it is done again.
-package medium
+package storefiles
 
 import (
 	"context"
@@ -26,8 +26,8 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/configerror"
-	"slipstream/internal/medium/image"
 	"slipstream/internal/postgres"
+	"slipstream/internal/storefiles/image"
 )
 
 // Kind says where a store's files are.

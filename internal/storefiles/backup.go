@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"bytes"
@@ -16,9 +16,9 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
-	"slipstream/internal/medium/image"
-	"slipstream/internal/processors"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/image"
 )
 
 const (
@@ -81,7 +81,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := addDataFiles(ctx, writer, m.files.path); err != nil {
 		return err
 	}
-	jobCount := min(max(processors.GetCount()/2, 1), maxImageWorkers)
+	jobCount := min(max(scheduling.GetCount()/2, 1), maxImageWorkers)
 	if err := writer.StoreFiles(ctx, jobCount, priority.runImageJob); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package medium
+package storefiles
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
-	"slipstream/internal/medium/image"
+	"slipstream/internal/storefiles/image"
 )
 
 // checkDiskFiles starts the replacement of an image or a log that has lost a file. prepareLog replaces a log that has ended.
