@@ -1,5 +1,4 @@
-// Package primary holds what Slipstream does on the primary apart from decoding: connections,
-// the preflight check, set-up, teardown, heartbeats and the timeline history.
+// Package primary holds the connections to the primary, heartbeats and the timeline history.
 package primary
 
 import (

@@ -1,0 +1,2 @@
+// Package migration creates the store's schema slipstream, and upgrades it to this build.
+package migration

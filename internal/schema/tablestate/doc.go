@@ -1,0 +1,2 @@
+// Package tablestate records for each table whether the store holds its rows.
+package tablestate
