@@ -47,7 +47,7 @@ type Config struct {
 	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment. Otherwise
 	// they do so only at its commit and before the watchdog ends Run. It bounds the work that a crash of the store discards, and
 	// is off because a transaction that writes prepared rows again delays their table or starts again. Turn it on if no
-	// large transaction writes a row twice (journal/stream-segments.md).
+	// large transaction writes a row twice (journal/decisions/apply/stream-segments.md).
 	SegmentChanges uint64
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64

@@ -23,7 +23,7 @@ type ParallelWorkerFinder interface {
 }
 
 // priorityMonitor lowers the CPU priority of long queries, which would otherwise take CPU time from apply
-// (journal/reader-priority.md). Raising it again needs a privilege, so a backend keeps its low priority.
+// (journal/decisions/gateway/reader-priority.md). Raising it again needs a privilege, so a backend keeps its low priority.
 type priorityMonitor struct {
 	server *Server
 	// startCPUTimes holds the backend's CPU time when each long block was first seen.

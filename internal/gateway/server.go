@@ -88,7 +88,7 @@ type Config struct {
 	MaxSnapshotAge time.Duration
 	MaxConnections int
 	// DisableCPUPinning keeps busy sessions and their backends off the event loops. That costs point queries a third or more of
-	// their throughput, and is for machines whose CPUs something else assigns (journal/gateway-speed.md).
+	// their throughput, and is for machines whose CPUs something else assigns (journal/decisions/gateway/gateway-speed.md).
 	DisableCPUPinning bool
 	Publisher         *snapshot.Publisher
 	Logger            *slog.Logger

@@ -27,7 +27,7 @@ const (
 // prefaultSharedMemory maps the server's shared memory ahead of crash recovery, until ctx ends.
 //
 // Redo runs in one process and fills the new buffers in order. On a virtual machine that returns free
-// memory to its host, their first page faults take as long as all its other work (journal/hung-backend.md).
+// memory to its host, their first page faults take as long as all its other work (journal/decisions/store/hung-backend.md).
 // Errors, such as a missing permission to read the server's memory, only forgo the gain.
 func (s *Server) prefaultSharedMemory(ctx context.Context) {
 	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())

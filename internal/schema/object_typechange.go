@@ -11,7 +11,7 @@ import (
 
 // Rows and SQL text have the attributes that a row type had when they were written, and the store computes generated values with its
 // present text search objects. A change of either locks none of its users, and cannot see uncommitted ones. So whichever of two
-// overlapping transactions arrives second has the tables copied. label.go does the same for enums.
+// overlapping transactions arrives second has the tables copied. object_label.go does the same for enums.
 
 // typeWriterSQL reads the field that recordTypeChange adds to a description. A seeding peer receives it too.
 const typeWriterSQL = "definition ? 'typeWriter' AND (definition -> 'typeWriter')::bigint"

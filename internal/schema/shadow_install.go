@@ -108,7 +108,7 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 			ELSE NOT $2 AND EXISTS (SELECT FROM `+storedExpressionsSQL+`
 				WHERE adrelid = $1 AND slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users(ARRAY[store_oid]))) END)`,
 		i.table.StoreOID, i.action.IsLoad && !i.action.LacksRows, // The shadow table of a load has the primary's generated values.
-		i.action.IsLoad && !i.action.HasCheckedRowTypes) // typechange.go covers the rows of a table that is already described.
+		i.action.IsLoad && !i.action.HasCheckedRowTypes) // object_typechange.go covers the rows of a table that is already described.
 }
 
 func (i *shadowInstaller) replaceRows(ctx context.Context) error {

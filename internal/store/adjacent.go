@@ -18,7 +18,7 @@ const (
 var keyScanPlannerStatement = newPlannerStatement(map[string]string{"enable_hashjoin": "on", "enable_nestloop": "off"})
 
 // canScanKeys reports whether an update or a delete is cheaper with byKeyScan, which saves a fifth of the time of a mass
-// update (journal/lag-floor.md): its key is an integer, and most rows' keys are close to the previous row's.
+// update (journal/decisions/apply/lag-floor.md): its key is an integer, and most rows' keys are close to the previous row's.
 func (s *session) canScanKeys(operation *rowset.Operation) bool {
 	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
 	if len(rows) < minKeyScanRows || len(definition.key) != 1 || s.store.config.Server.Installation().MajorVersion < minKeyScanVersion ||

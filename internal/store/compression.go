@@ -12,7 +12,7 @@ import (
 )
 
 // The primary compresses a value before it logs any of it, and pglz takes a second for 25 MB. A store that did the same
-// would delay all later commits by that time. So large rows use lz4, unless a column names its method (journal/large-values.md).
+// would delay all later commits by that time. So large rows use lz4, unless a column names its method (journal/decisions/apply/large-values.md).
 const (
 	minFastCompressionBytes = 512 << 10
 	// An index entry with a value of over maxShortValueBytes may fit only with the primary's method.

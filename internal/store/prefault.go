@@ -6,7 +6,7 @@ import "slipstream/internal/apply/rowset"
 const prefaultRowCount = 8192
 
 // prefaultWALBuffers maps the WAL buffers in the session's backend, once. The backend would otherwise have a page
-// fault for each of their pages while it holds one of the eight WAL insertion locks (journal/wal-buffers.md).
+// fault for each of their pages while it holds one of the eight WAL insertion locks (journal/decisions/apply/wal-buffers.md).
 func (s *session) prefaultWALBuffers(operations []rowset.Operation) {
 	if s.appliedRowCount >= prefaultRowCount {
 		return

@@ -11,7 +11,7 @@ import (
 )
 
 // A session reads one page at a time, so uncached rows leave the disk's queue almost empty. While one waits for
-// a read, other sessions look up its remaining keys, which loads their index and table pages (journal/cold-data.md).
+// a read, other sessions look up its remaining keys, which loads their index and table pages (journal/decisions/store/cold-data.md).
 const (
 	// MaxPrefetchSessions is the number of a Store's connections for that.
 	MaxPrefetchSessions = 16

@@ -110,7 +110,7 @@ func (c capacity) describeShortage(limit threshold, fileBytes, addedBytes int64)
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
-// minSharingStores is the number of stores from which one disk delays them (journal/store-in-memory.md).
+// minSharingStores is the number of stores from which one disk delays them (journal/decisions/store/store-in-memory.md).
 const minSharingStores = 3
 
 // Choose returns the medium for storeCount stores that would share the disk of directory, and the reason.

@@ -19,7 +19,7 @@ import (
 )
 
 // settingsFileName overrides the server's settings while its files are in memory. Page images would
-// cost a store up to 0.2 cores at the full load (journal/store-in-memory.md), so verifyPages replaces them.
+// cost a store up to 0.2 cores at the full load (journal/decisions/store/store-in-memory.md), so verifyPages replaces them.
 const (
 	settingsFileName = "postgresql.auto.conf"
 	memorySettings   = postgres.NoPageImagesSetting

@@ -18,7 +18,7 @@ const (
 	// An image is due when a replay would keep replayProcessors busy for up to maxReplayTime.
 	maxReplayTime    = 25 * time.Second
 	replayProcessors = 4
-	// changeReplayTime is the CPU time of a typical change (journal/store-in-memory.md).
+	// changeReplayTime is the CPU time of a typical change (journal/decisions/store/store-in-memory.md).
 	changeReplayTime = 5 * time.Microsecond
 	// minFinalReplayTime is the replay that is worth an image at a clean stop, and finalImageTimeout bounds that image.
 	minFinalReplayTime = 2 * time.Second

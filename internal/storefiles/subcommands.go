@@ -49,7 +49,7 @@ type imageRequest struct {
 }
 
 // runImageJob is job.Run in a child process. Linux shares the CPUs among sessions, so compression
-// in this process would use up the share of apply and the gateway (journal/store-in-memory.md).
+// in this process would use up the share of apply and the gateway (journal/decisions/store/store-in-memory.md).
 func (p cpuPriority) runImageJob(ctx context.Context, job *image.Job) error {
 	input, err := json.Marshal(imageRequest{*job, p})
 	if err != nil {

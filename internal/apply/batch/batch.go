@@ -111,7 +111,7 @@ func (b *Batch) ListPartitions(count int, catalog rowset.Catalog) []rowset.Parti
 	return rowset.NewBatchPartitions(count, loads, b.Summary)
 }
 
-// Limits decide how a batch is divided. The measurements are in journal/batch-lanes.md and journal/lag-floor.md.
+// Limits decide how a batch is divided. The measurements are in journal/decisions/apply/batch-lanes.md and journal/decisions/apply/lag-floor.md.
 type Limits struct {
 	// SliceWeight is the weight, other than of early inserts, for which a batch gets another slice or partition.
 	// InsertSessionWeight is that for which it gets another session for early inserts.

@@ -1,4 +1,4 @@
-// Package transport carries a session's messages with as few thread wakeups as possible (journal/gateway-speed.md).
+// Package transport carries a session's messages with as few thread wakeups as possible (journal/decisions/gateway/gateway-speed.md).
 //
 // Waking an idle CPU costs more than a point query. A direct connection needs that twice per query, and
 // an ordinary proxy four times. So a busy session moves from its goroutine to an event loop whose thread is

@@ -33,7 +33,7 @@ var killKinds = []string{KillReplica, KillRelay, KillStore, KillMemory}
 
 // While a rebill is open the primary cannot prune any row version, and each update of a popular customer
 // visits all of them. With highSkew the primary itself then cannot hold 40,000 bookings/s
-// (journal/benchmark-workload.md), so the scenarios with a rebill use moderateSkew.
+// (journal/decisions/benchmarks/benchmark-workload.md), so the scenarios with a rebill use moderateSkew.
 const (
 	moderateSkew = 0.6
 	highSkew     = 0.99

@@ -14,5 +14,5 @@
 // # Writes without an event trigger
 //
 // Relays send the recently written catalog rows and the keys of all objects, periodically and after each commit that the WAL
-// source has marked (schema/uncaptured.go). A store follows owners, privileges and drops, and seeds again after any other difference.
+// source has marked (description/uncaptured.go). A store follows owners, privileges and drops, and seeds again after any other difference.
 package capture

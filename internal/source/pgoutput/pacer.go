@@ -30,7 +30,7 @@ const (
 // call's cost is transmitting a packet. With a small receive buffer that is read only now and then,
 // messages instead accumulate in the sender's socket and leave as a few large packets.
 //
-// Pacing is on only for many small messages over a short TCP path. See journal/pgoutput-reader.md.
+// Pacing is on only for many small messages over a short TCP path. See journal/decisions/sources/pgoutput-reader.md.
 type pacer struct {
 	// conn is nil if the connection is never paced.
 	conn *net.TCPConn

@@ -12,7 +12,7 @@ import (
 )
 
 // The decoder tracks the catalog writes of each transaction, and the descriptions that follow them. A write that it takes for
-// undescribed by mistake costs an audit, and one that it misses is left to the periodic audit (journal/catalog-audit.md).
+// undescribed by mistake costs an audit, and one that it misses is left to the periodic audit (journal/decisions/capture/catalog-audit.md).
 
 // The files that initdb gives the shared catalogs. VACUUM FULL assigns numbers from change.FirstUserOID on.
 const (

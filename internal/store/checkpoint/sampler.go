@@ -17,7 +17,7 @@ const (
 
 	maxRecordsPerImage = 20
 
-	// The costs of redo, measured in journal/store-checkpoints.md.
+	// The costs of redo, measured in journal/decisions/store/store-checkpoints.md.
 	recordRedoTime   = 1000 * time.Nanosecond
 	imageRedoTime    = 8 * time.Microsecond
 	kibibyteRedoTime = 1000 * time.Nanosecond

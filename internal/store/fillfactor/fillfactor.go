@@ -14,7 +14,7 @@ import (
 
 // An update is heap-only, and costs about half, if the row's page has room for the new version.
 // A lower fillfactor buys that room with pages that every scan has to read, so it is used only
-// where updates have been observed, and for a Headroom. The measurements are in journal/store-row-cost.md.
+// where updates have been observed, and for a Headroom. The measurements are in journal/decisions/store/store-row-cost.md.
 const (
 	defaultFillfactor = 100
 	// scatteredFillfactor leaves room for a few versions in each page, which updates of single rows need.

@@ -1,7 +1,7 @@
 // Package vacuum vacuums a small table of the store as soon as no snapshot needs its dead rows.
 //
 // Autovacuum looks once a minute, whatever the snapshots. Beside long readers it then often removes nothing,
-// while a small table can be rewritten many times (journal/store-vacuum.md).
+// while a small table can be rewritten many times (journal/decisions/store/store-vacuum.md).
 package vacuum
 
 import (

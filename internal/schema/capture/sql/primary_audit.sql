@@ -211,7 +211,7 @@ BEGIN
     PERFORM slipstream.emit_payload(snapshot, lists || builtins);
 END $$;
 
--- Captures what the transactions xids have changed in a scope of undescribed.go, and tells replicas so.
+-- Captures what the transactions xids have changed in a scope of uncaptured.go, and tells replicas so.
 -- slipstream.required_commit_count is Commits.RequiredCount of poll.go. Without it, all are required.
 CREATE OR REPLACE FUNCTION slipstream.capture_commits(scope text, xids xid[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
 DECLARE

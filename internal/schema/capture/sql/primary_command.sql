@@ -36,7 +36,7 @@ BEGIN
     RETURN nesting_level;
 END $$;
 
--- Tells the WAL decoder, by a row with the OID 0, that the next description explains no earlier catalog write (internal/source/wal/undescribed.go).
+-- Tells the WAL decoder, by a row with the OID 0, that the next description explains no earlier catalog write (internal/source/wal/uncaptured.go).
 -- Such a write needs a superuser, so other sessions avoid the cost.
 CREATE OR REPLACE FUNCTION slipstream.log_command_start() RETURNS void
 LANGUAGE plpgsql /* fixed settings */ SET enable_seqscan = off SET enable_tidscan = on AS $$

@@ -1,4 +1,4 @@
--- Notices changes of what set-up has created (journal/fail-closed.md). A relay compares the objects with slipstream.installation in
+-- Notices changes of what set-up has created (journal/decisions/capture/fail-closed.md). A relay compares the objects with slipstream.installation in
 -- each heartbeat's statement. The event trigger does so after each command on them, because the next command could undo the change.
 -- Slipstream's own commands run with the setting slipstream.is_own_command.
 

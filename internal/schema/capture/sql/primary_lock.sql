@@ -1,4 +1,4 @@
--- Capture must not make a user's statement the victim of a deadlock (journal/concurrent-ddl.md). PostgreSQL fails the backend
+-- Capture must not make a user's statement the victim of a deadlock (journal/decisions/capture/concurrent-ddl.md). PostgreSQL fails the backend
 -- that finds a cycle of lock waits, and a backend looks twice: when it joins a lock's queue, for a waiter in that queue that
 -- it blocks, and deadlock_timeout later, for any cycle. A backend that polls is in no queue, and so in no cycle.
 

@@ -1,5 +1,5 @@
 -- A publication cannot have a materialized view. So each REFRESH tells replicas to copy the view, and the WAL source
--- makes that unnecessary by logging its rows (journal/materialized-views.md).
+-- makes that unnecessary by logging its rows (journal/decisions/definitions/materialized-views.md).
 
 CREATE OR REPLACE FUNCTION slipstream.is_materialized_view(relation_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN

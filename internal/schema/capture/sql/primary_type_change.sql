@@ -2,7 +2,7 @@
 -- tables, yet locks none of them. A transaction that wrote such a value earlier and commits later
 -- would reach replicas in the old format. So, just before the change commits, it waits briefly for
 -- those tables' writers. Replicas copy a table again if its writers do not finish in time,
--- or if the table uses the enum and this transaction could not see that (label.go).
+-- or if the table uses the enum and this transaction could not see that (object_label.go).
 
 -- It has no rows. A transaction that changes a type locks it, which tells a table copy to wait (internal/seed/scan/quiescent.go).
 CREATE TABLE IF NOT EXISTS slipstream.type_change ();

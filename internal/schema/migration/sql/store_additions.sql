@@ -1,4 +1,4 @@
--- Finds the roles and the names through which a statement can use a new definition or privilege (addition.go).
+-- Finds the roles and the names through which a statement can use a new definition or privilege (reader_visibility.go).
 
 -- The given roles and their members, in ascending order, except those that inherit from one of holders. The OID 0 is PUBLIC.
 CREATE OR REPLACE FUNCTION slipstream.list_gaining_roles(grantees oid[], holders oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

@@ -1,5 +1,5 @@
 -- Apply evaluates an index's expressions as the store's superuser. It may run a user's function for that only if the function is pure:
--- one expression or query that reads no table, and calls only other pure functions and immutable built-in or extension code (indexfunction.go).
+-- one expression or query that reads no table, and calls only other pure functions and immutable built-in or extension code (index_function.go).
 
 -- The parsed body of a function as search_path resolves it, or NULL unless it is one statement in SQL or one RETURN in PL/pgSQL.
 -- It is empty if a name resolves to nothing.

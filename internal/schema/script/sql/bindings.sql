@@ -1,4 +1,4 @@
--- The objects that the names in a definition have resolved to. The primary and a store run the same code; see binding.go.
+-- The objects that the names in a definition have resolved to. The primary and a store run the same code; see object_binding.go.
 
 -- The function that a store's cast wrapper calls (cast.go), or else function_oid.
 CREATE OR REPLACE FUNCTION slipstream.unwrap_cast_function(function_oid oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$

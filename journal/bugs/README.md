@@ -1,0 +1,459 @@
+# Bugs
+
+`scripts/index-journal` generates this index.
+
+## Access
+
+- [A new grant or definition applied to an older snapshot](access/additions-on-old-snapshots.md)
+- [An append-only table was never published without a superuser](access/append-only-table-without-superuser.md)
+- [A view of a built-in role missed rows](access/builtin-role-memberships.md)
+- [CLUSTER and GRANT in one transaction caused a copy](access/cluster-then-grant.md)
+- [Continuous role changes blocked all reads](access/continuous-role-changes.md)
+- [ALTER DATABASE ... SET role stopped the relay](access/database-role-default.md)
+- [The exceptions that the documents made](access/documented-exceptions.md)
+- [The database's owner could not dump the primary](access/dump-by-owner.md)
+- [An index on an enum value prevented seeds without a superuser](access/enum-as-user-code.md)
+- [A fifth scan could read the primary](access/fifth-scan.md)
+- [A superuser's function with a privileged `SET` clause failed](access/function-with-superuser-setting.md)
+- [A GRANT on a built-in function forced a seed](access/grant-on-replaced-builtin.md)
+- [A grant to a built-in role applied to an older snapshot](access/grant-to-builtin-role.md)
+- [Grants on a schema restarted its tables' copies without end](access/grants-during-copy.md)
+- [A replica's login rules differed from the primary's](access/host-rule-differences.md)
+- [A backend's crash lost the loaded rules of pg_hba.conf](access/host-rules-after-backend-crash.md)
+- [A member of pg_read_all_data could read the rules of pg_hba.conf](access/host-rules-read-by-pg-read-all-data.md)
+- [The table of host rules kept default privileges](access/host-rules-table-privileges.md)
+- [Invalid bytes in a catalog stopped all replicas](access/invalid-catalog-bytes.md)
+- [A client logged in with another role's password in a LATIN1 database](access/login-name-encoding.md)
+- [A table that loses its key in an inaccessible schema rejects updates](access/lost-key-in-inaccessible-schema.md)
+- [Many revocations on built-in objects stalled a replica](access/many-builtin-revocations.md)
+- [More catalog changes applied to an older snapshot](access/missing-additions.md)
+- [Two gaps in the privileges on parameters and system columns](access/narrow-privileges-of-proxies-and-new-owners.md)
+- [ADMIN OPTION and privileges on system columns and parameters were missing](access/narrow-privileges.md)
+- [A comment in postgresql.conf made replicas refuse logins](access/overridden-setting-in-edited-file.md)
+- [One huge role setting stopped all replicas](access/oversized-role-settings.md)
+- [An owner's code ran in the store, as its superuser or with write access](access/owner-code-in-store.md)
+- [A table's owner ran code as the primary's superuser](access/owner-code-on-primary.md)
+- [A password change between two relays' upgrades never reached replicas](access/password-change-during-upgrade.md)
+- [A policy filtered rows by the store's xmin](access/policy-with-transaction-column.md)
+- [Privilege functions applied a later grant to an older snapshot](access/privilege-function-and-later-grant.md)
+- [Moving a privilege to a group denied it for a moment](access/privilege-moved-to-group.md)
+- [A privilege of one role ended the transactions of a pool's other roles](access/privilege-of-another-role.md)
+- [A superuser's member broke an empty ACL, and made policies end all readers](access/proxy-side-effects.md)
+- [A quoted name in a pg_hba.conf list became a keyword](access/quoted-name-in-host-rule-list.md)
+- [The reader's password showed in pg_stat_statements](access/reader-password-in-statistics.md)
+- [A replaced built-in function needs privileges on others](access/replaced-function-needs-privileges.md)
+- [A REVOKE showed before the membership that replaced it](access/revocation-before-membership.md)
+- [A REVOKE that awaited a synchronous standby was reordered](access/revoke-awaiting-standby.md)
+- [Three attributes of roles were always false](access/role-attributes.md)
+- [A role that was set before a demand was not checked again](access/role-before-later-demand.md)
+- [Role changes beside an open one blocked all reads](access/role-changes-beside-open-one.md)
+- [pg_roles.rolconfig differed from the primary's](access/role-configuration.md)
+- [A role escaped the check at a later demand](access/role-of-any-origin.md)
+- [On pgoutput, a revoked role read rows that were written later](access/role-order-on-pgoutput.md)
+- [A scan's check for users' code could race DDL](access/scan-races.md)
+- [SET ROLE ignored the demand](access/set-role-demand.md)
+- [Series of GRANT, TRUNCATE or ANALYZE raise staleness on pgoutput](access/staleness-during-catalog-series.md)
+- [A short transaction timeout deleted a store](access/store-timeout-deleted-store.md)
+- [A GRANT in a subtransaction had a materialized view copied](access/subtransaction-grant-on-materialized-view.md)
+- [Privileges on types were not followed](access/type-privileges.md)
+- [Three kinds of REVOKE were not followed](access/unfollowed-revocations.md)
+- [An edit that the primary had not loaded was followed](access/unloaded-settings.md)
+- [A revoked built-in function failed unrelated queries](access/verification-privileges.md)
+- [Verify reported two spellings of a setting as a difference](access/verify-setting-spelling.md)
+
+## Apply
+
+- [Most errors of apply started a seed at once](apply/apply-error-retries.md)
+- [A slow row statement in a large batch stalled apply for up to 30 s](apply/bounded-batches.md)
+- [VACUUM FULL of a catalog beside a savepoint stopped the decoder](apply/catalog-rewrite-beside-savepoint.md)
+- [A lagging worker rolled back its segments for a short second pass](apply/conflict-late-in-a-step.md)
+- [A schema change missed a description that another session was updating](apply/description-missed-during-update.md)
+- [The fallback for equal keys divided a shadow table's rows in two ways](apply/equal-keys-beside-shadow-table.md)
+- [The test of 64 workers ran at most nine](apply/handoff-test-with-few-workers.md)
+- [Equal rows of a keyless table counted as different if an array once had a NULL](apply/keyless-array-flags.md)
+- [Each delete of a keyless row sorted all its duplicates](apply/keyless-duplicates.md)
+- [Packed 64-bit IDs made a keyless table's updates quadratic](apply/keyless-packed-ids.md)
+- [A keyless table was scanned once for each deleted row](apply/keyless-row-lookup.md)
+- [A burst in a drained job queue stalled every table](apply/lookup-in-drained-table.md)
+- [A lost file of pg_twophase made part of a commit visible](apply/lost-prepared-transaction.md)
+- [One commit stalled apply for 4 s for each slow table](apply/many-slow-tables.md)
+- [Changes that merged into another kind kept every batch small](apply/merged-changes-unmeasured.md)
+- [A removed socket stalled a replica whose apply had failed](apply/removed-socket-after-apply-failure.md)
+- [The limit on row statements cancelled a backlog of small commits](apply/row-limit-for-batches.md)
+- [Unpublished rows preceded the error of an isolation reset](apply/rows-before-snapshot-check.md)
+- [A savepoint in another database stopped a new decoder](apply/savepoint-in-other-database.md)
+- [The shadow table of a rewrite compared keys with their old collation](apply/shadow-table-with-old-collation.md)
+- [Pending rows with a costly index stalled all tables](apply/slow-pending-rows.md)
+- [A stream missed a CLUSTER, and no Stream Abort showed it](apply/stale-catalog-without-stream-abort.md)
+- [A stream of transaction 0 started a new log](apply/stream-of-transaction-zero.md)
+- [system_user was NULL in a parallel worker](apply/system-user-in-parallel-worker.md)
+- [A loop of TRUNCATE and INSERT stalled all tables](apply/truncate-loop.md)
+- [Privileges on types stalled apply](apply/type-privileges-stall.md)
+
+## Capture
+
+- [An aggregate replaced without event triggers kept its definition](capture/aggregate-replaced-without-triggers.md)
+- [An event trigger with ENABLE ALWAYS failed capture's ALTER PUBLICATION](capture/always-enabled-event-trigger.md)
+- [Temporary tables delayed heartbeats](capture/audit-of-temporary-columns.md)
+- [Teardown in a restored dump dropped a running relay's slot](capture/claim-from-another-server.md)
+- [A command in an early event trigger reordered columns](capture/commands-in-early-event-triggers.md)
+- [Commits after a change of an event trigger were visible](capture/commits-after-event-trigger-change.md)
+- [A second command without an event trigger hid a conversion](capture/conversion-before-untriggered-command.md)
+- [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](capture/ddl-after-explain-analyze.md)
+- [Nodes returned to a former primary after a dump was restored elsewhere](capture/former-primary-of-another-system.md)
+- [A second command hid a rewrite without event triggers](capture/hidden-rewrite.md)
+- [An object was lost if it reused the name of one that was dropped without capture](capture/name-reused-after-uncaptured-drop.md)
+- [Options for open issues of capture](capture/open-capture-issues.md)
+- [An open transaction locked the publication](capture/publication-lock.md)
+- [Statements that can still fail on the primary](capture/remaining-failures-on-the-primary.md)
+- [pg_repack of a whole database caused a seed](capture/repack-of-capture-tables.md)
+- [A replaced `_RETURN` rule was not captured](capture/replaced-view-rule.md)
+- [A restore went unnoticed after a commit without a time](capture/restore-after-optional-commit.md)
+- [A restore by sections failed](capture/restore-by-sections.md)
+- [A relay repaired in the middle of a restore](capture/restore-with-inserts.md)
+- [pg_restore --role stopped replication for good](capture/restore-with-role.md)
+- [A restored primary went unnoticed](capture/restored-primary.md)
+- [The capture's locks made a user's write a deadlock victim](capture/role-catalog-deadlock.md)
+- [pg_get_serial_sequence was NULL](capture/serial-sequences.md)
+- [SET UNLOGGED failed on the primary](capture/set-unlogged-statements.md)
+- [A repeated set-up that needed over 10 s never finished](capture/set-up-within-poll-timeout.md)
+- [A slow audit prevented all heartbeats](capture/slow-audit-blocks-heartbeats.md)
+- [Creating a table read the deleted rows of earlier staged tables](capture/staging-publications-in-rotation.md)
+- [A database at its connection limit failed teardown](capture/teardown-beside-closed-database.md)
+- [Teardown made running DDL fail](capture/teardown-beside-ddl.md)
+- [teardown dropped the slot of a template database](capture/teardown-beside-template-database.md)
+- [Teardown left the publication](capture/teardown-without-schema.md)
+- [A change without event triggers left old answers fresh](capture/untriggered-change-served-as-fresh.md)
+- [Users' event triggers ran inside set-up](capture/user-event-triggers-in-set-up.md)
+- [Set-up and teardown dropped users' data](capture/users-objects-in-own-schema.md)
+- [A member of pg_write_all_data made every replica seed](capture/writes-to-capture-tables.md)
+
+## Definitions
+
+- [Queries resolved to other overloads when a replica lacked an extension](definitions/absent-extension-members.md)
+- [ADD COLUMN made keyless partitions unreadable](definitions/added-column-of-keyless-partitions.md)
+- [A seed refused a view on a function whose row type had grown](definitions/aliases-of-added-columns.md)
+- [An operator before a quoted name counted as dynamic SQL](definitions/ampersand-before-quoted-name.md)
+- [ANALYZE hid the indexes of partitioned tables](definitions/analyze-hid-partitioned-indexes.md)
+- [A word at the start of an array element escaped the check of generated values](definitions/array-element-escapes-row-check.md)
+- [A background index build lost an extension's operators](definitions/background-index-operators.md)
+- [A cached plan missed a partition's guard](definitions/cached-plan-misses-guard.md)
+- [A cast or operator that left its extension caused a seed](definitions/cast-that-leaves-its-extension.md)
+- [A seed omitted casts and C functions that were added to an extension](definitions/casts-added-to-extensions.md)
+- [An exception handler hid the errors of placeholders and of file functions](definitions/caught-placeholder-error.md)
+- [Ten commands on a table with 365 partitions stalled all reads](definitions/column-ddl-on-many-partitions.md)
+- [A column or keyword inherited the demand of a view](definitions/column-inherits-demand-of-view.md)
+- [DDL after columns that fired no event trigger caused a seed](definitions/columns-without-event-triggers.md)
+- [An index on a part of a composite key made apply quadratic](definitions/composite-key-lookup.md)
+- [DROP INDEX CONCURRENTLY needed a relay](definitions/concurrent-identity-index-drop.md)
+- [Network outages used up the primary's connections](definitions/connections-left-by-partitions.md)
+- [An earlier command of its transaction hid a conversion](definitions/conversion-after-own-command.md)
+- [DETACH PARTITION or VACUUM FULL hid a conversion](definitions/conversion-before-detach.md)
+- [Dropping a default that only a partition had, while adding a column, caused a seed](definitions/default-of-a-child-only.md)
+- [A default operator class was ignored for computed values](definitions/default-operator-class-on-computed-values.md)
+- [Definitions that could not be loaded stopped all reads](definitions/definition-load.md)
+- [Apply kept the table definitions of a replaced store](definitions/definitions-of-replaced-store.md)
+- [A loop of grants, columns, labels or indexes took quadratic time](definitions/descriptions-by-command.md)
+- [ADD COLUMN of a domain filled old rows differently on replicas](definitions/domain-column-in-old-rows.md)
+- [Dropping an expression and its source column forced a seed](definitions/dropped-expression-and-source.md)
+- [SET EXPRESSION on an indexed column of a partitioned table forced a seed](definitions/expression-of-indexed-partitions.md)
+- [SET EXPRESSION with the earlier text was skipped](definitions/expression-with-reused-text.md)
+- [A generated column on `ll_to_earth` refused its table](definitions/extension-function-needs-search-path.md)
+- [Moving an extension away from its prerequisite caused a seed](definitions/extension-moves-from-prerequisite.md)
+- [An extension's script was described before it had finished](definitions/extension-script-described-too-early.md)
+- [An index that only the store evaluates forced a seed](definitions/failing-index-expressions.md)
+- [Objects failed permanently if they arrived before an extension's rows](definitions/failures-before-extension-table-is-copied.md)
+- [A function that was added to an extension was missing or outdated](definitions/function-added-to-extension.md)
+- [A new type of a generated column made replicas compute its old values again](definitions/generated-column-type-change.md)
+- [A generated column with a JSON constructor caused a seed](definitions/generated-json-with-cast.md)
+- [Generated values differed under other libraries](definitions/generated-values-and-libraries.md)
+- [A prepared query was refused for a partition that it would skip](definitions/generic-plan-and-unreadable-partition.md)
+- [A view that grouped by a new primary key was refused permanently](definitions/grouping-by-unbuilt-key.md)
+- [Hash partitioning by a container of an enum missed rows](definitions/hash-partition-by-nested-enum.md)
+- [Rows that waited for a new key index passed a change of their types](definitions/held-rows-and-type-changes.md)
+- [Views with huge constants made a replica refuse every read](definitions/huge-definitions.md)
+- [A deleted row kept an index from being replicated](definitions/index-after-deleted-row.md)
+- [A background build ran on the table that had taken the name](definitions/index-build-on-renamed-table.md)
+- [Index builds inside a commit stalled all tables](definitions/index-builds-in-a-commit.md)
+- [An index was built with an outdated plan of its function](definitions/index-built-with-cached-plan.md)
+- [A migration queued behind a concurrent index command made replicas seed](definitions/index-command-beside-migration.md)
+- [An index with an extension's operator was lost to an overload](definitions/index-lost-to-overload.md)
+- [A label's rename lost an index that was built later](definitions/index-text-after-label-rename.md)
+- [The rename of a function made replicas lose its indexes](definitions/index-text-after-rename.md)
+- [Indexes and generated columns were computed under apply's settings](definitions/input-settings-in-expressions.md)
+- [An integer key with oid_ops made mass updates slow](definitions/integer-key-with-oid-operator-class.md)
+- [A box with inverted corners had another value on replicas](definitions/inverted-box.md)
+- [Each added column made the replica read all earlier ones](definitions/joined-additions.md)
+- [Joined additions reordered a child's columns](definitions/joined-columns-order.md)
+- [Some key types and collations made each update force a seed](definitions/key-comparison-types.md)
+- [Dropping the leftover of an interrupted REINDEX refused its table](definitions/leftover-of-interrupted-reindex.md)
+- [Every load with a composite type that was ever altered was copied](definitions/load-after-composite-change.md)
+- [Commands skipped remote replicas with the default admin address](definitions/loopback-admin-url.md)
+- [Loops of DDL in one transaction stalled all tables](definitions/mass-ddl.md)
+- [A function's repeated `min_lsn` was not confirmed](definitions/min-lsn-reassigned-in-function.md)
+- [A new partition ended an older transaction that read its parent](definitions/new-partition-and-older-reader.md)
+- [LISTEN and NOTIFY worked inside DO and functions](definitions/notify-inside-code.md)
+- [An old default kept the labels and attributes of the relay's first start](definitions/old-default-with-changed-type.md)
+- [Indexes kept their entries after the definitions that they compute had changed](definitions/outdated-index-entries.md)
+- [A huge definition could not be described](definitions/oversized-definitions.md)
+- [A command on a column overwrote the evidence of its rewrite](definitions/overwritten-command-id.md)
+- [A seed failed if a table's owner could not plan its index](definitions/owner-cannot-plan.md)
+- [Outdated parameter types passed in three more ways](definitions/parameter-types-in-every-protocol.md)
+- [A new partition beside a change of a type forced a seed](definitions/partition-beside-type-change.md)
+- [A transaction with 1,000 partition commands stalled all reads](definitions/partition-loops.md)
+- [Pruning skipped a refused partition](definitions/partition-violation-and-pruning.md)
+- [A partitioned default partition was copied after a detach](definitions/partitioned-default-after-detach.md)
+- [PostGIS values changed on their way to a replica](definitions/postgis-values.md)
+- [A function that sets client_min_messages was refused beside the word xmin](definitions/quiet-function-beside-xmin.md)
+- [A table stayed refused after SET EXPRESSION had removed the cause](definitions/refusal-after-set-expression.md)
+- [A refusal outlasted its cause in another object](definitions/refusal-outlasts-its-cause.md)
+- [A rename stalled apply if many indexes named the object](definitions/rename-with-many-indexes.md)
+- [A new partition that its transaction renamed read as empty](definitions/renamed-new-partition.md)
+- [Multirange types and range constructors had wrong names](definitions/renamed-range-parts.md)
+- [A repeated query ran dblink twice](definitions/repeated-dblink.md)
+- [Many commands on one object in one transaction took quadratic time](definitions/repeated-descriptions.md)
+- [Operator commands missed replicas that were not subscribed](definitions/replicas-missing-from-commands.md)
+- [The check of generated columns' inputs matched too much and too little](definitions/row-check-inputs.md)
+- [A composite type that changed beside an uncommitted user gave wrong values](definitions/row-type-change-beside-new-user.md)
+- [Altering a composite type that a foreign table used forced a seed](definitions/row-type-in-foreign-table.md)
+- [A seed refuses a table whose added defaults make a row too large](definitions/row-with-large-added-defaults.md)
+- [An unchanged type of a generated column stalled all tables](definitions/same-type-of-generated-column.md)
+- [Three kinds of DDL caused a seed](definitions/seeds-after-accepted-ddl.md)
+- [A separate Parse used stale definitions](definitions/separate-parse.md)
+- [More generated columns depended on their writer's settings](definitions/setting-dependent-generated-columns.md)
+- [SHOW hid the operator's default staleness, and four exceptions that stay](definitions/stated-exceptions-of-access.md)
+- [A commit repeated work that its own transaction had discarded](definitions/superseded-work.md)
+- [A text search change beside a writer gave a wrong generated value](definitions/text-search-change-beside-writer.md)
+- [More expressions depended on apply's time zone](definitions/time-zone-expression-forms.md)
+- [A tsquery constant was regrouped](definitions/tsquery-constants.md)
+- [A type change above a generated child column caused a seed](definitions/type-change-above-generated-child.md)
+- [Postponed rows passed a change of a type that their transaction had created](definitions/type-change-in-creating-transaction.md)
+- [ADD COLUMN ended readers that only had the table's word](definitions/type-marks-too-wide.md)
+- [A scale that was changed in the catalog padded old values](definitions/type-modifier-in-catalog.md)
+- [A geography column with another SRID than 4326 was refused](definitions/type-modifier-needs-extension-table.md)
+- [A label's rename caused a seed beside a type with a longer name](definitions/type-name-prefix.md)
+- [A typed table lost its type](definitions/typed-table.md)
+- [ltree and cube as pg_upgrade leaves them forced a seed at each write](definitions/types-without-binary-format.md)
+- [An index that was left to a catch-up was never filled](definitions/unfilled-key-indexes.md)
+- [A view with an xmin column was refused as a whole](definitions/unused-xmin-column.md)
+- [A domain's constraint ran without a snapshot or verification](definitions/user-type-in-setting.md)
+- [verify ignored casts and parentheses in definitions](definitions/verify-casts-and-grouping.md)
+- [verify passed on differing definitions](definitions/verify-definition-details.md)
+- [An xml constant lost its declaration](definitions/xml-constants.md)
+- [A composite constant with xml was refused](definitions/xml-in-composite-constant.md)
+
+## Gateway
+
+- [Apply's sessions used up the clients' connection slots](gateway/apply-takes-client-slots.md)
+- [A binary parameter of set_config was refused](gateway/binary-demand-parameter.md)
+- [A transaction's first query used definitions from before its snapshot](gateway/catalog-cache-after-begin.md)
+- [An exception handler hid a guard's error](gateway/caught-guard-error.md)
+- [Replacing a view with a quoted name ended unrelated readers](gateway/changed-quoted-names.md)
+- [A policy with inet_client_addr() read a file for each row](gateway/client-address-for-each-row.md)
+- [system_user was NULL, and a SECURITY DEFINER function saw no client addresses](gateway/client-identity-functions.md)
+- [The name of a closed held cursor needed no snapshot](gateway/closed-held-cursor-name.md)
+- [A demand in a combined startup option was lost](gateway/combined-startup-options.md)
+- [Computed SQL escaped the checks by name](gateway/computed-names.md)
+- [Some DDL ended every running transaction](gateway/ddl-that-ends-all-readers.md)
+- [A function lost its demand if no parenthesis followed an ASCII word](gateway/demand-of-non-ascii-function.md)
+- [sslnegotiation=direct failed with an obscure error](gateway/direct-tls.md)
+- [The documents contradicted each other](gateway/document-contradictions.md)
+- [A later assignment or a handler erased a demand](gateway/erased-demands.md)
+- [A function's error came from a snapshot that missed its demand](gateway/error-from-stale-snapshot.md)
+- [set_config with an escape took the snapshot](gateway/escapes-in-set-config.md)
+- [A fetch in a function lost the demands of its cursor](gateway/fetch-in-function.md)
+- [DDL after a Parse and Flush failed the next query](gateway/flushed-parse.md)
+- [A function's demand was guessed from words](gateway/function-demand-by-words.md)
+- [A first query was not repeated if its function had gained a trait](gateway/function-gains-a-trait.md)
+- [The gateway's own commands needed the client's privileges on built-in functions](gateway/gateway-calls-revoked-functions.md)
+- [A narrow client encoding let a handler hide a refusal](gateway/handler-and-client-encoding.md)
+- [A WITH HOLD cursor escaped all checks](gateway/held-cursor-checks.md)
+- [An exception handler hid the refusal of an advisory lock](gateway/hidden-advisory-lock-refusal.md)
+- [A raised client_min_messages still hides a computed xmin](gateway/hidden-trace.md)
+- [Idle timeouts ended a busy session](gateway/idle-timeouts.md)
+- [Idle timeouts ended a session that kept pinging](gateway/idle-timers-without-backend-message.md)
+- [Older readers saw a later rename or dropped cast](gateway/implicit-uses-without-a-name.md)
+- [An imported snapshot bypassed a guard](gateway/imported-snapshot-plan.md)
+- [A pause of a replica closed a session that was owed a `40001`](gateway/interrupted-session-after-pause.md)
+- [A new enum label ended readers that had its word as an identifier](gateway/label-equal-to-an-identifier.md)
+- [A first query with large messages was not repeated](gateway/large-first-query.md)
+- [The gateway repeated or continued work that no rollback undoes](gateway/lasting-effects.md)
+- [A later demand counted from the wrong time](gateway/later-demand.md)
+- [A cancel request was lost between statements](gateway/lost-cancel-request.md)
+- [A portal of SHOW was lost at the first query](gateway/lost-settings-portal.md)
+- [SJIS hid names from the gateway](gateway/multibyte-client-encoding.md)
+- [An older snapshot accepted a new enum label](gateway/new-label-on-old-snapshot.md)
+- [A notice revealed rows before its query's conflict](gateway/notice-before-conflict.md)
+- [Preparing a write failed](gateway/preparing-a-write.md)
+- [One idle reader kept a table unreadable for all](gateway/reader-blocks-catch-up.md)
+- [Idle readers delayed a migration once for each table](gateway/readers-of-many-altered-tables.md)
+- [A cursor stayed usable after a refused FETCH](gateway/refused-fetch.md)
+- [A statement ran without a published snapshot](gateway/replaced-prepared-statement.md)
+- [A caller erased its helper's demand](gateway/restored-demand.md)
+- [A query held the locks of an earlier transaction](gateway/retained-block-locks.md)
+- [A busy session's first query was not repeated](gateway/retained-block-not-repeated.md)
+- [Additions ended unrelated readers](gateway/scope-of-additions.md)
+- [A semicolon in a comment changed a result](gateway/semicolon-in-simple-query.md)
+- [A call that set a session's demand failed its transaction](gateway/session-demand-of-first-call.md)
+- [A local value hid a session's new demand](gateway/session-demand-under-local-value.md)
+- [A client that read a result slowly got an idle timeout](gateway/slow-client-idle-timeout.md)
+- [The gateway misjudged whether max_staleness was stated](gateway/stated-staleness.md)
+- [PREPARE and FETCH from a held cursor took a snapshot](gateway/statements-without-snapshot.md)
+- [Dynamic SQL failed for a client with a narrower encoding](gateway/trace-in-client-encoding.md)
+- [The trace's message level stayed in the session](gateway/trace-message-level.md)
+- [The trace slowed EXECUTE with large values](gateway/trace-of-large-parameters.md)
+- [Transient settings were reported to the client](gateway/transient-parameter-status.md)
+- [What is known about the unexplained errors and slow recoveries](gateway/unexplained-faults.md)
+- [A reader that ignored signals stalled apply](gateway/uninterruptible-reader.md)
+- [A function with a handler was refused for a demand that it did not make](gateway/untaken-demand-beside-handler.md)
+- [A terminated session kept its connection](gateway/unwatched-sockets.md)
+- [A word in a comment prevented the repetition of a query](gateway/words-taken-for-commands.md)
+
+## Operations
+
+- [Bad values gave exit status 1](operations/exit-status-of-bad-values.md)
+- [DDL during a relay's upgrade made every replica seed](operations/function-language-at-upgrade.md)
+- [Two kills during its start deleted an intact store](operations/killed-store-start.md)
+- [Aggregates lost their moving-aggregate mode](operations/moving-aggregate.md)
+- [preflight passed a primary that cannot work](operations/preflight-omissions.md)
+- [A locked table blocked preflight and a new relay](operations/preflight-waited-for-table-lock.md)
+- [preflight passed although relays used every slot](operations/preflight-without-free-slot.md)
+- [A relay's upgrade failed a parallel dump](operations/upgrade-beside-parallel-dump.md)
+- [The first relay that is upgraded from d656498 waits for a dump or DDL](operations/upgrade-from-d656498-waits.md)
+
+## Relay
+
+- [Rows preceded a catalog write that awaited a synchronous standby](relay/catalog-write-awaiting-standby.md)
+- [A lossy failover made a wal relay discard its log](relay/decoder-checkpoint-after-fork.md)
+- [A replica forgot that its store was wrong](relay/forgotten-wrong-store.md)
+- [Nodes returned to a former primary with the same timeline number](relay/former-primary-on-equal-timeline.md)
+- [Nodes returned to a former primary](relay/former-primary.md)
+- [A relay's restart beside a gap caused a seed](relay/gap-during-relay-restart.md)
+- [Large objects delayed heartbeats](relay/large-objects-delay-heartbeats.md)
+- [Prepared writes differed from a standby's](relay/prepared-write-regressions.md)
+- [One start with an address of a promoted clone disabled a replica for good](relay/promoted-clone.md)
+- [`status` called the new primary a ready standby](relay/promoted-host-in-status.md)
+- [Two errors of the read-only mode differed from a standby's](relay/read-only-mode-errors.md)
+- [A relay refused connections while its certificate was replaced](relay/relay-certificate-replacement.md)
+- [Following relays followed each other for good](relay/relay-cycle.md)
+- [An upgraded relay was ready before its set-up](relay/relay-ready-before-set-up.md)
+- [Replicas refused their primary after a relay's start with a clone's DSN](relay/relay-with-dsn-of-clone.md)
+- [One start of a relay with the wrong database made replicas seed](relay/relay-with-wrong-database.md)
+- [A node did not recover from the removal of its own directories](relay/removed-directories.md)
+- [After a restore, a replica waited for a paused relay](relay/restore-beside-paused-relay.md)
+- [A relay that was upgraded during a dump wrote no heartbeats](relay/set-up-during-dump.md)
+- [A running relay's slot was dropped or taken](relay/slot-ownership.md)
+- [A relay acknowledged synchronous commits](relay/synchronous-acknowledgment.md)
+- [An INSERT that awaited a synchronous standby made replicas stale](relay/visible-change-before-waiting-commit.md)
+
+## Seeding
+
+- [Two backfills before SET NOT NULL copied the table](seeding/backfill-before-not-null.md)
+- [A catch-up waited for the copy of another table](seeding/catch-up-behind-copy.md)
+- [A schema change deadlocked with its table's catch-up](seeding/catch-up-deadlock-with-schema-change.md)
+- [A seed renumbered columns](seeding/column-numbers-after-seed.md)
+- [Comments that `LIKE` copied were not captured](seeding/comments-copied-by-like.md)
+- [Any change of a table restarted its copy](seeding/compatible-changes-during-copy.md)
+- [A rejected row restarted the copies of other tables](seeding/copies-across-rejected-rows.md)
+- [An open change of a type blocked the copy of every table](seeding/copy-beside-open-type-change.md)
+- [A copy or seed took rows from a clone of the primary](seeding/copy-from-disk-copy.md)
+- [A database name that is not ASCII caused a seed](seeding/database-name-encoding.md)
+- [DDL at the start of a seed left a view refused, or failed the seed](seeding/ddl-at-start-of-seed.md)
+- [A catch-up failed with "cannot scan NULL into *bool"](seeding/drop-during-catch-up-start.md)
+- [A failed move at a clean stop deleted the only copy](seeding/failed-move-at-stop.md)
+- [A statistics expression that fails for one row stopped every seed](seeding/failing-statistics-expressions.md)
+- [Any role could block all seeds and copies](seeding/foreign-admission-locks.md)
+- [An integer key on a table with much TOAST led to a copy](seeding/key-on-toasted-table.md)
+- [A seed showed a function's later body, or never finished](seeding/later-function-body-in-seed.md)
+- [A misconfiguration deleted an intact store](seeding/misconfiguration-deleted-store.md)
+- [A seed used a connection beside its own ping](seeding/nan-point-search-beside-ping.md)
+- [A negative NaN as an added default caused a copy and then a seed](seeding/negative-nan-default.md)
+- [An enum that one transaction created, extended and used forced a seed](seeding/new-label-of-new-enum.md)
+- [A PostGIS point with NaN coordinates became POINT EMPTY](seeding/postgis-nan-point.md)
+- [A label's rename failed after SET TRANSACTION READ ONLY](seeding/read-only-label-rename.md)
+- [A redefined spatial reference system kept its old projection](seeding/redefined-reference-system.md)
+- [A concurrent refresh during a copy was lost with relays of both sources](seeding/refresh-during-copy-with-mixed-sources.md)
+- [A rename during a seed left tables refused](seeding/rename-during-seed.md)
+- [A renamed database made every replica seed](seeding/renamed-database-without-seed.md)
+- [A renamed database kept its old name on replicas](seeding/renamed-database.md)
+- [resync made a table unreadable everywhere](seeding/resync-after-unfinished-replica.md)
+- [resync failed while the replica built an index of its table](seeding/resync-beside-index-build.md)
+- [A restart lost a requested resync](seeding/resync-lost-in-memory.md)
+- [resync of several tables failed beside any partition](seeding/resync-of-several-tables.md)
+- [One slow connection made a seed start over](seeding/seed-after-connect-timeout.md)
+- [A seed made a migration the victim of a deadlock](seeding/seed-deadlocks-migration.md)
+- [A seed from a peer of a newer version lost views](seeding/seed-from-newer-peer.md)
+- [A small table waited for the copies of large ones](seeding/small-copy-behind-long-ones.md)
+- [A store of an older major version than the primary served wrong values](seeding/store-older-than-primary.md)
+- [Excluded tables stayed readable](seeding/table-pattern-spelling.md)
+- [A file that SET TABLESPACE had copied was taken for a load](seeding/tablespace-move-taken-for-load.md)
+- [A TRUNCATE ended a copy that a changed type required](seeding/truncate-after-replaced-reason.md)
+- [A TRUNCATE restarted a table's copy](seeding/truncate-during-copy.md)
+- [A table stayed refused after TRUNCATE had removed the rejected row](seeding/truncate-of-refused-table.md)
+- [One table that the primary would not read failed every seed](seeding/unreadable-table.md)
+- [One value that the store cannot receive stopped the whole replica](seeding/unreceivable-values.md)
+- [verify waited for an engine that had ended](seeding/verify-after-apply-restart.md)
+- [verify reported an equal view with an array of arrays](seeding/verify-array-of-arrays.md)
+- [verify missed the options of a membership](seeding/verify-membership-options.md)
+- [verify reported a view with an outer NATURAL JOIN](seeding/verify-natural-join.md)
+- [verify reported a pending detach as a difference](seeding/verify-pending-detach.md)
+- [Verify reported a view with a padded ROW constructor](seeding/verify-row-constructor.md)
+
+## Sources
+
+- [On pgoutput, rows preceded a catalog write](sources/catalog-order-on-pgoutput.md)
+- [What the fixes after 76adb19 cost on the main path](sources/cost-of-fixes.md)
+- [A decoding error of PostgreSQL made every replica seed](sources/decoding-error-after-begin.md)
+- [A delete during a load was lost](sources/delete-during-load.md)
+- [The first value of a type that the WAL decoder lacks causes a seed](sources/first-undecodable-value.md)
+- [An issn value lost its variant digits](sources/issn-variant-digits.md)
+- [Checks that were loosened or blind](sources/loosened-checks.md)
+- [A pgoutput relay retried for good if its slot's WAL was missing](sources/missing-wal-on-pgoutput.md)
+- [INSERT ... ON CONFLICT lost its row when an index expression wrote](sources/nested-speculative-inserts.md)
+- [The WAL decoder needed two walsenders](sources/second-walsender.md)
+- [A stopped walsender is never replaced](sources/stopped-walsender.md)
+- [A relay kept decoding a database whose name another had taken](sources/swapped-database.md)
+- [Rolled-back DDL made pgoutput start a new log](sources/undecodable-transaction.md)
+- [A later command hid a catalog write from the WAL decoder](sources/write-before-later-command.md)
+
+## Store
+
+- [A base image kept a zeroed page](store/damage-in-image.md)
+- [A truncated file of pg_xact lost committed rows](store/damaged-commit-log.md)
+- [DETACH PARTITION or GRANT after VACUUM FULL copied an unchanged table](store/detach-after-vacuum-full.md)
+- [`durable_lsn` fell to 0/0 after a crash](store/durable-position-after-crash.md)
+- [`durable_lsn` is 0/0 for a moment after a restart](store/durable-position-after-restart.md)
+- [A failing image counted as healthy](store/failing-image-reported-healthy.md)
+- [A store process that hung in a futex outside apply was never detected](store/futex-hang.md)
+- [One hang counted as two resolutions](store/hang-counted-twice.md)
+- [One lost file discarded an intact image](store/lost-file-discarded-image.md)
+- [A lost image file went unnoticed until a clean stop deleted the only copy](store/lost-image-files.md)
+- [OWNER TO or SET SCHEMA after VACUUM FULL copied an unchanged table](store/owner-change-after-vacuum-full.md)
+- [REASSIGN OWNED copied a table that had an earlier VACUUM FULL](store/reassign-owned-after-rewrite.md)
+- [The removal of the store's directory ended the replica](store/removed-store-directory.md)
+- [The watchdog never ended a busy statement](store/row-statement-limit.md)
+- [A second crash destroyed a store in memory](store/second-crash-in-memory.md)
+- [A process that hung asleep outside apply was never detected](store/sleeping-store-process.md)
+- [A power loss with torn writes caused a seed](store/torn-map-page.md)
+- [Why a damaged disk can give wrong answers until it is detected](store/undetected-disk-damage.md)
+- [A store that hung asleep or refused connections was never restarted](store/unresponsive-store.md)
+- [The watchdog took the end of a store for a hang](store/watchdog-during-kill.md)
+
+## Testing
+
+- [An aggregate of `(*)` was missing on replicas](testing/aggregate-without-arguments.md)
+- [PGREQUIREAUTH kept a replica from reaching its store](testing/authentication-variables-and-store.md)
+- [The chaos tests failed on two cores](testing/chaos-tests-on-two-cores.md)
+- [EXECUTE of computed SQL was never repeated](testing/execute-was-not-repeated.md)
+- [transaction_timeout ended a transaction that had already failed](testing/failed-transaction-timeout.md)
+- [Tests that failed now and then](testing/flaky-tests.md)
+- [Running large queries disconnected other sessions](testing/large-message-budget.md)
+- [Triggers that the random tests missed](testing/missed-triggers.md)
+- [A prepared label rename blocked writers](testing/prepared-label-rename.md)
+- [A Query after a failed Execute got a ReadyForQuery](testing/query-after-failed-execute.md)
+- [The reduced limit for slow tables renewed itself](testing/reduced-limit-renewed-itself.md)
+- [Fault runs that earlier checks had left out](testing/runs-on-one-machine.md)
+- [A very short timeout of the database kept nodes from connecting](testing/short-timeouts-end-connections.md)
+- [Tests failed when the machine paused](testing/tests-that-depend-on-speed.md)
+- [Three tests checked less than they claimed](testing/tests-that-lost-their-checks.md)
+- [The word "prepare" exhausted a session limit](testing/word-prepare.md)

@@ -1,0 +1,114 @@
+# Decisions
+
+`scripts/index-journal` generates this index.
+
+## Access
+
+- [Host rules, and members of a superuser](access/access-rules.md)
+- [Role changes in commit order](access/role-capture.md)
+- [The primary's server settings](access/server-settings.md)
+
+## Apply
+
+- [Coordination between the leader and the workers](apply/apply-coordination.md)
+- [Applying a batch on several connections without a flush](apply/batch-lanes.md)
+- [The floor of the lag, and the CPU time per change](apply/lag-floor.md)
+- [Values of 1 to 200 MB](apply/large-values.md)
+- [Dividing work by measured cost, and many medium transactions](apply/measured-weights.md)
+- [Rows above 1 GiB](apply/oversized-rows.md)
+- [Shadow tables, and tables that catch up alone](apply/shadow-tables.md)
+- [Stream apply: no transaction loses its parallel work](apply/stream-apply.md)
+- [Cutting off a committed stream that is far behind](apply/stream-cutoff.md)
+- [Segments: keeping a stream's work across a crash of the store](apply/stream-segments.md)
+- [Page faults in the WAL buffers](apply/wal-buffers.md)
+
+## Benchmarks
+
+- [The baseline](benchmarks/baseline.md)
+- [Measuring any job, and a refusal outside the reported lag](benchmarks/benchmark-jobs.md)
+- [The benchmark's workload and lag measurement](benchmarks/benchmark-workload.md)
+- [The figures of release d656498](benchmarks/figures-of-d656498.md)
+- [Separate machines](benchmarks/separate-machines.md)
+- [The measurements that the design started from](benchmarks/starting-measurements.md)
+- [Twelve replicas on one machine](benchmarks/twelve-replicas.md)
+- [Workloads that the code was not tuned to](benchmarks/untuned-workloads.md)
+
+## Capture
+
+- [The last deadlocks of schema capture](capture/capture-deadlocks.md)
+- [Direct writes to the primary's catalogs](capture/catalog-audit.md)
+- [Concurrent DDL: old snapshots and deadlocks](capture/concurrent-ddl.md)
+- [A heartbeat proves that capture was intact](capture/fail-closed.md)
+- [Migrations in a schema of 10,000 tables](capture/large-schemas.md)
+- [Capturing schema changes](capture/schema-capture.md)
+- [Commands that event triggers see too late](capture/schema-concurrent-commands.md)
+
+## Definitions
+
+- [A definition's text does not fix its meaning](definitions/bindings.md)
+- [What a store takes from an extension](definitions/extensions.md)
+- [Showing foreign keys](definitions/foreign-keys.md)
+- [Indexes on user-defined functions, and planner statistics](definitions/function-indexes.md)
+- [Materialized views](definitions/materialized-views.md)
+- [Index entries that fit only on the primary](definitions/oversized-index-entries.md)
+- [Casts, and objects whose absence changes a query](definitions/schema-casts.md)
+- [Representing the schema on the store](definitions/schema-on-the-store.md)
+- [Objects in `pg_catalog`, and edited built-in objects](definitions/schema-system-objects.md)
+- [Generated columns, xml, domain constraints, and what verify compares](definitions/values-and-verify.md)
+
+## Gateway
+
+- [Whether pinning stays the default](gateway/gateway-pinning.md)
+- [The gateway's cost per query](gateway/gateway-speed.md)
+- [Keeping client SQL on the published snapshot](gateway/gateway-transactions.md)
+- [`min_lsn` after a failover](gateway/min-lsn-after-failover.md)
+- [Readers take CPU time from apply](gateway/reader-priority.md)
+- [Ending only the readers that a schema change affects](gateway/scoped-barriers.md)
+- [Exporting up to 200 snapshots a second](gateway/snapshot-exporters.md)
+- [A standby's answers for times, transaction IDs and lag](gateway/standby-answers.md)
+
+## Relay
+
+- [Change log: serve from memory, index by headers, replay in turns](relay/change-log.md)
+- [Heartbeats on a schedule](relay/heartbeat-schedule.md)
+- [Keeping open streams across a change of log](relay/relay-failover-streams.md)
+- [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
+- [Restarting a relay late in a large transaction](relay/relay-restart.md)
+- [Switchovers without a seed](relay/switchover.md)
+
+## Seeding
+
+- [A table's snapshot without a slot](seeding/copy-snapshot.md)
+- [A lost disk beside a long transaction](seeding/lost-disk.md)
+- [Seeding and table copies](seeding/seeding.md)
+- [Comparing a replica with the primary at one position](seeding/verify.md)
+
+## Sources
+
+- [The assembler's subtransaction state](sources/assembler.md)
+- [Where pgoutput's stream cannot be taken at its word](sources/pgoutput-corrections.md)
+- [Reading pgoutput so that the walsender's writes coalesce](sources/pgoutput-reader.md)
+- [The WAL decoder replays the catalogs instead of receiving layouts](sources/wal-catalog-replay.md)
+- [Speed and restart of the WAL decoder](sources/wal-decoder-speed.md)
+
+## Store
+
+- [More data than memory](store/cold-data.md)
+- [A hung backend of the store](store/hung-backend.md)
+- [Running the store when the node runs as root](store/running-postgres-as-root.md)
+- [The store's checkpoints: lag against recovery time](store/store-checkpoints.md)
+- [Detecting truncated files and zeroed pages](store/store-file-sizes.md)
+- [A store in memory, made durable by a base image and the change log](store/store-in-memory.md)
+- [The store's cost per row](store/store-row-cost.md)
+- [When the store vacuums](store/store-vacuum.md)
+- [Hangs outside apply, and stalls that are none](store/whole-life-watchdog.md)
+
+## Testing
+
+- [Comparing replicas with a physical standby](testing/differential-test.md)
+- [Fault testing](testing/fault-testing.md)
+- [Faults under the full load](testing/faults-under-load.md)
+- [The gateway tests' time, and the delay of a revocation](testing/gateway-test-time.md)
+- [An independent check after the rewrite of apply](testing/independent-check.md)
+- [Power loss with early inserts](testing/power-loss.md)
+- [Repeated runs under CPU contention, and a review of the newest code](testing/soak-tests.md)

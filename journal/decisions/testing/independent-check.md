@@ -1,0 +1,104 @@
+# An independent check after the rewrite of apply
+
+## Problem
+
+Since d656498, stream apply, the commit protocol, shadow tables, the store in memory, checkpoints, scoped barriers and switchovers were written or rewritten. A tester who wrote none of it
+compared the promises of the README and `docs/` with what `chaos` checked. That release had passed ten runs with 870 faults and 1,123,430 reads, apart from the misses in
+[faults-under-load.md](faults-under-load.md) and a hang of 11.1 s in [stream-segments.md](../apply/stream-segments.md#faults). But none of those runs could have shown a defect in the first column:
+
+| Promise | Check that was added |
+|---|---|
+| A bulk job with DDL is never visible in part, and its table is never empty or missing | 17 kinds of job and random combinations with savepoints, all in the exact model. Readers take cheap samples or scan whole tables. `42P01`, `42703` and `42883` violate P1. |
+| Definitions and materialized views keep commit order | A view and a function return a constant that the model knows; a materialized view is modelled as a copy. |
+| DDL ends only the readers that it affects | Without a fault, any error but `72000` on tables without DDL is a violation. |
+| A switchover needs no seed; a failover never mixes histories | A standby, and one oracle for each timeline |
+| Following relays | Half of the replicas can list only such relays. |
+| The previous release's directories open without a seed | An upgrade under load, after a stop, a kill or each of its nine crash points |
+| P3 covers start-up and recovery | The stall bound now runs from the end of a fault. A process can hang during a start, or just before a rebill's commit. |
+| A table that catches up alone becomes readable | Outages of large tables are measured, and bounded by 60 s. |
+| `max_staleness = 0`; moves between media | A further demand; a full tmpfs, and restarts with the other medium |
+
+Access rules, settings, table subsets and long readers still have only their own tests, without random faults.
+
+## Options
+
+- **Jobs under invariants or under the model.** Invariants, as for the rebills, miss a table that is whole but belongs to another position. The model costs seconds for each job of millions of rows, so it is used at every size.
+- **The oracle across a promotion.** A logical slot does not survive one on all versions. So writers reach the primary through a symbolic link, which moves only when the new primary has its own slot.
+  For a failover the old primary is first cut off, and is killed when the oracle has every commit that a node or the standby can have.
+- **Which timeline a read shows.** LSNs are ambiguous after the fork, so the content decides. A read that matches neither violates P1.
+- **Progress after a crash.** Applying lost commits again counts as progress after an injected crash. My first version also counted it after a hang, which would have shortened the hangs' figures against the release's.
+
+## The checks can fail
+
+Each has a synthetic history in `internal/lab/checker` that violates only it. With real processes:
+
+- d656498 got 8 violations in 89 s: readers of unrelated tables ended with `40001`, and hangs during a start stalled it for 14.5 s.
+- A build without change guards and without the gateway's check of changed names returned a view's and a function's later definition.
+
+## What it found
+
+No run of an unmodified build returned a wrong or stale answer, or lost a durable position. The first dozen runs found nothing. Defects 1 to 5 needed no injected crash of the new build: they came from combinations of load.
+
+| | Defect | Cause | Outcome |
+|---|---|---|---|
+| 1 | `ADD COLUMN` made every replica seed, on PostgreSQL 15.20. | The store got the primary's `attoptions`, which hold an LSN in `pg_attver`. | Fixed independently at the same time |
+| 2 | An `UPDATE` failed on the primary, or every replica seeded. | A rebill that had created a table held the publication's lock, so a table that lost its key stayed published. | 8b69afd; a limit remains without a superuser |
+| 3 | Apply stalled for 105 s on 46,000 changes, and the watchdog did not fire. | With `reltuples = 0` and some pages, the planner scans the whole index as the outer side: 13 to 19 s for 4,096 rows, against 21 to 31 ms with `= ANY (ARRAY[key])`. The plan was reproduced in `psql`, not captured in the run. | 1e053d3 |
+| 4 | A crashed store of d656498 seeded. | Undoing early inserts called a function that only the migration installs. An earlier build had passed. | 7ad6806 |
+| 5 | Replacing a view during the first relay's upgrade made every replica seed, in 4 of 16 runs with such DDL. | The audit required a version of rows that the old functions had described. | 27ce653; 0 of 15 runs since |
+| 6 | One reader got `40P01`. | A deadlock, during which apply waited for about 1 s. Its cycle was not logged. | 6caf1d7 reports `40001` |
+| 7 | A kill and then a hung checkpointer stalled a replica for 10.9 s. | Redo of 3.9 s began again. | Open |
+| 8 | A recovery from a hang took 102 s. | The host took 32% of the machine's CPU time. Whether that was the only cause is not known. | Open |
+| 9 | On pgoutput, `status` can list a promoted host as a ready standby. | After advancing a logical slot, a relay sleeps for 5 to 30 s. This is inferred from the logs and the code. | Open |
+| 10 | PostgreSQL 15.18 could not decode a transaction: `unexpected duplicate for tablespace`. | Not known. The oracle's slot failed too, so that run has no verdict. Relays started new logs, and replicas seeded. | Open |
+
+### Defects of the test
+
+- Dropping the oracle's slot on a former primary raced with its invalidation, which ended seed 9001 after 38 faults. The drop is now retried.
+- A switchover waited for any ready standby, so by defect 9 it promoted one without slots, and four replicas seeded. It now waits for that standby's address. A second reader confirmed the change.
+- The first power loss of the primary lost its unsynced `postgresql.conf`, so it stayed down for three minutes of seed 9201.
+- Seed 9202 began while two replicas were in their first seed, and 71 refusals in its first 5.4 s counted as violations. Errors now count from a replica's first answer.
+  The same history then has no violation; the run was not repeated.
+
+## Runs
+
+Each ran on a machine of 8 cores, or of 32 at 40,000 bookings/s. A seed was repeated only on a later build. Jobs have 40,000 rows unless a size is given. Short development runs are left out.
+
+| Build | Seed | Source, store | Load and emphasis | Faults | Result |
+|---|---|---|---|---|---|
+| 4b1876f | 9001 | wal, disk | Standby, following relay | 38 | Ended by the test |
+| | 9002 | pgoutput, memory | The same | 132 | |
+| | 9003 | wal, disk | Jobs of 1M | 92 | |
+| | 5 runs | both | Upgrades | 55 | |
+| e900b75 | 9001, 9005 | wal, both | | 123, 129 | |
+| | 9006 | both, disk | Promotions, partitions | 76, 76 | |
+| | 9101 | wal, disk | 40,000/s, aimed hangs | 6 | Stalls of 2.5, 2.6, 4.1, 4.9, 5.1 and 7.2 s |
+| | 9102 | wal, disk | 40,000/s, jobs of 3M | 32 | |
+| c474fe5 | 9007, 9008 | pgoutput, both | The second with jobs of 500,000 | 121, 65 | |
+| | 9010 | both, disk | Combined jobs, hangs | 58, 49 | |
+| | 9011 | both, memory | Only promotions | 19, 17 | **Defect 9** on pgoutput |
+| | 9012 | wal, memory | Faults of the medium | 122 | |
+| ceb8c5a | 9013 | wal, disk | Jobs of 200,000 | 47 | |
+| 6d13a85 | 9014 | both, disk | Materialized view | 26, 18 | |
+| 3bdf79e | 9201 | wal, both | 6,000/s, power loss | 34 | |
+| 889d3c4 | 9011 | pgoutput, memory | Only promotions | 13 | |
+| | 9015, 9017, 9018 | both | 2,500 to 8,000/s | 97, 52, 51 | **Defect 2** in each |
+| | 9016 | wal, disk | Jobs of 1M | 3 | **Defect 3** |
+| dc22987 | 9019, 9021 | both | Jobs of 1M and 300,000 | 44, 90 | |
+| | 9020 | wal, disk | 5,000/s | 61 | **Defects 2 and 7** |
+| | 5 runs | both | Upgrades | 55 | **Defects 4, 5 and 6** |
+| 1a3eace | 9016, 9022, 9023 | wal, both | Jobs of up to 1M | 54, 56, 50 | |
+| | 8 runs | both, disk | Upgrades | 54 | **Defect 5** in three |
+| aa178f2 | 9015, 9017, 9018, 9020 | both | As before | 79, 55, 53, 64 | |
+| | 13 runs | both | Upgrades | 98 in twelve | **Defect 10** in the other |
+| 3a49959 | 9101 | wal, disk | 40,000/s offered, aimed hangs | 6 | Stalls of 4.7, 5.4, 5.5, 5.6, 8.2 and 8.7 s; **defect 8** |
+| cfe401a | 9101 | wal, disk | 40,000/s, aimed hangs | 9 | Stalls of 2.2, 2.4, 3.3, 3.4, 3.6, 3.9, 4.1, 4.2 and 5.0 s |
+| | 9103, 9202, 9301 to 9308, 5 upgrade runs | both | See [Guarantees](../../../docs/guarantees.md#measured) | 1,365 | |
+
+Three of the last nine hangs hit the end of the first pass of a rebill with two, and the run ended before that rebill's commit.
+
+## Not covered
+
+- At 40,000 bookings/s: pgoutput, promotions, partitions, lost disks and power loss. Jobs with DDL had at most 3M rows.
+- Power loss on the wal source with the last build, and torn blocks.
+- PostgreSQL 14, 16 and 17, and a role that is no superuser.
