@@ -75,7 +75,7 @@ func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
 	p.exec(capture.UninstallSQL() + capture.UninstallSQL())
 	listed, err := capture.ListIneligibleTables(t.Context(), p.primary)
 	p.must(err)
-	if !slices.Contains(listed, capture.IneligibleTable{Name: "unlogged.t", Reason: "it is unlogged"}) {
+	if !slices.Contains(listed, capture.IneligibleTable{Name: "unlogged.t", Reason: "it is unlogged", Cause: capture.CauseUnlogged}) {
 		t.Errorf("ineligible tables %v lack unlogged.t", listed)
 	}
 	p.exec("DROP SCHEMA slipstream")

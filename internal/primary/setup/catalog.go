@@ -3,7 +3,6 @@ package setup
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -136,14 +135,14 @@ func checkTables(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	tables, err := capture.ListIneligibleTables(ctx, conn)
 	for _, table := range tables {
 		fix := "Change the table, or read it from the primary."
-		switch reason := strings.ToLower(table.Reason); {
-		case strings.Contains(reason, "not a member of its owner"):
+		switch table.Cause {
+		case capture.CauseOwner:
 			continue // catalogChecks reports each owner once.
-		case strings.Contains(reason, "unlogged"):
+		case capture.CauseUnlogged:
 			fix = fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
-		case strings.Contains(reason, "generated"):
+		case capture.CauseGeneratedIdentity:
 			fix = "Give the table a primary key without generated columns, and REPLICA IDENTITY DEFAULT."
-		case strings.Contains(reason, "key"), strings.Contains(reason, "replica identity"):
+		case capture.CauseNoKey, capture.CauseUnusableKey, capture.CauseImplicitCast:
 			fix = fmt.Sprintf("Use an ordinary primary key as the replica identity, or: ALTER TABLE %s REPLICA IDENTITY FULL;", table.Name)
 		}
 		report.addProblem(SeverityWarning, fix, "%s is not replicated, so reading it on a replica is an error: %s", table.Name, table.Reason)

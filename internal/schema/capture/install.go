@@ -58,9 +58,24 @@ func SuppressUserTriggers(statements string) string {
 // IneligibleTable is a table of the primary that cannot be replicated.
 type IneligibleTable struct {
 	// Name is quoted and schema-qualified.
-	Name   string
+	Name string
+	// Reason is for people. Only Cause may decide anything.
 	Reason string
+	Cause  RefusalCause
 }
+
+// RefusalCause is the code of a refusal in sql/eligibility.sql.
+type RefusalCause string
+
+// The causes that Go code tells apart.
+const (
+	CauseOwner             RefusalCause = "owner"
+	CauseUnlogged          RefusalCause = "unlogged"
+	CauseGeneratedIdentity RefusalCause = "generated_identity"
+	CauseNoKey             RefusalCause = "no_key"
+	CauseUnusableKey       RefusalCause = "unusable_key"
+	CauseImplicitCast      RefusalCause = "implicit_cast"
+)
 
 // ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
 func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
@@ -72,7 +87,7 @@ func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleT
 		return nil, fmt.Errorf("list the primary's tables: %w", err)
 	}
 	rows, _ = primary.Query(ctx, `
-		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason
+		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason, cause
 		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[IneligibleTable])
 	if err != nil {

@@ -1,36 +1,37 @@
--- For each relation in $1: why it cannot be published (NULL if it can), and the attribute
--- numbers of its key. This is a plain query, so that it also runs before set-up.
-SELECT c.oid, CASE
-    WHEN NOT c.relispopulated THEN 'this materialized view has not been populated'
-    WHEN c.relkind = 'f' THEN 'foreign tables are not replicated'
-    WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
+-- For each relation in $1: why it cannot be published (NULL if it can), the attribute numbers of its key, and the code of that reason.
+-- Only the code may decide anything. This is a plain query, so that it also runs before set-up.
+SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, CASE
+    WHEN NOT c.relispopulated THEN ARRAY['unpopulated', 'this materialized view has not been populated']
+    WHEN c.relkind = 'f' THEN ARRAY['foreign_table', 'foreign tables are not replicated']
+    WHEN c.relpersistence <> 'p' THEN ARRAY['unlogged', 'it is unlogged']
     -- Only a member of its owner can publish a table. One that is published stays so under another owner.
     WHEN NOT pg_catalog.pg_has_role(publisher.role_name, c.relowner, 'USAGE') AND NOT EXISTS (
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */) OFFSET 0)
-        THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
-    WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
+        THEN ARRAY['owner',
+            format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)]
+    WHEN bad_column.refusal IS NOT NULL THEN bad_column.refusal
     WHEN c.relkind = 'm' THEN NULL
     -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail, and pg_upgrade keeps the publication.
     WHEN c.relreplident = 'f' AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
-        THEN 'it has generated columns under REPLICA IDENTITY FULL'
+        THEN ARRAY['generated_identity', 'it has generated columns under REPLICA IDENTITY FULL']
     WHEN c.relreplident = 'f' THEN NULL
-    WHEN c.relreplident = 'n' THEN 'its REPLICA IDENTITY is NOTHING'
-    WHEN key.columns IS NULL AND c.relreplident = 'i' THEN 'its replica identity index is missing or invalid'
-    WHEN key.columns IS NULL THEN 'it has no primary key; add one, or set REPLICA IDENTITY FULL'
-    ELSE key.reason END AS reason,
-    CASE WHEN key.reason IS NULL AND c.relkind <> 'm' THEN key.columns END AS key
+    WHEN c.relreplident = 'n' THEN ARRAY['no_key', 'its REPLICA IDENTITY is NOTHING']
+    WHEN key.columns IS NULL AND c.relreplident = 'i' THEN ARRAY['no_key', 'its replica identity index is missing or invalid']
+    WHEN key.columns IS NULL THEN ARRAY['no_key', 'it has no primary key; add one, or set REPLICA IDENTITY FULL']
+    ELSE key.refusal END AS refusal,
+    CASE WHEN key.refusal IS NULL AND c.relkind <> 'm' THEN key.columns END AS key
 FROM (SELECT coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
     publisher(role_name)
 CROSS JOIN pg_catalog.pg_class c
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE
-        WHEN NOT i.indimmediate THEN 'its primary key is deferrable'
-        WHEN i.indisexclusion THEN 'its key has WITHOUT OVERLAPS'
-        WHEN k.has_generated THEN 'its key has a generated column'
-        WHEN NOT k.has_default_equality THEN 'its key index compares values unlike the columns'' default operators'
-        WHEN k.has_implicit_cast THEN 'an implicit cast makes = ambiguous on its key; set REPLICA IDENTITY FULL'
-        END AS reason
+        WHEN NOT i.indimmediate THEN ARRAY['unusable_key', 'its primary key is deferrable']
+        WHEN i.indisexclusion THEN ARRAY['unusable_key', 'its key has WITHOUT OVERLAPS']
+        WHEN k.has_generated THEN ARRAY['generated_identity', 'its key has a generated column']
+        WHEN NOT k.has_default_equality THEN ARRAY['unusable_key', 'its key index compares values unlike the columns'' default operators']
+        WHEN k.has_implicit_cast THEN ARRAY['implicit_cast', 'an implicit cast makes = ambiguous on its key; set REPLICA IDENTITY FULL']
+        END AS refusal
     FROM pg_catalog.pg_index i, LATERAL (
         SELECT array_agg(a.attnum ORDER BY n) AS columns, bool_or(a.attgenerated <> '') AS has_generated,
                bool_or(a.atttypid >= 16384 AND o.opcintype <> a.atttypid AND o.opcintype < 16384 AND EXISTS (
@@ -60,7 +61,8 @@ LEFT JOIN LATERAL (
             UNION ALL SELECT rngtypid FROM pg_catalog.pg_range WHERE t.typtype = 'm' AND rngmultitypid = t.oid
             UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute
                 WHERE t.typtype = 'c' AND attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped) part(oid))
-    SELECT format('column %I holds type %s, %s', column_name, type_oid::regtype, problem) AS reason
+    SELECT ARRAY[CASE WHEN problem IS NULL THEN 'operator_class' ELSE 'column_type' END, format('column %I holds type %s, %s',
+        column_name, type_oid::regtype, coalesce(problem, 'which a user-defined operator class sorts or groups'))] AS refusal
     FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (SELECT CASE
         WHEN t.typtype = 'b' AND t.oid < 16384 AND t.typname LIKE 'reg%' THEN 'whose values are OIDs of the primary'
         WHEN t.typtype = 'p' OR t.oid < 16384 AND (t.typname = 'gtsvector'
@@ -69,15 +71,14 @@ LEFT JOIN LATERAL (
         WHEN t.typtype = 'b' AND t.oid >= 16384 AND (t.typelem = 0 OR t.typlen <> -1) AND NOT EXISTS (
             SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e' OFFSET 0)
             THEN 'a base type that belongs to no extension'
-        WHEN (t.typtype <> 'b' OR t.typelem <> 0 AND t.typlen = -1 OR t.typname = 'varchar') AND t.oid = ANY (ARRAY(
-            SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
-                SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
-            THEN 'which a user-defined operator class sorts or groups'
         WHEN t.typtype = 'b' AND t.typname IN ('seg', 'box2d', 'box3d', 'spheroid', 'issn') AND t.typsend = 0
             THEN 'which has no binary format, and whose text is rounded'
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
     -- A value that cannot be decoded comes first: see is_comparison_refusal.
-    WHERE problem IS NOT NULL ORDER BY problem LIKE '%operator class%', 1 LIMIT 1) bad_column ON true
-WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'f')
+    WHERE problem IS NOT NULL OR (t.typtype <> 'b' OR t.typelem <> 0 AND t.typlen = -1 OR t.typname = 'varchar') AND t.oid = ANY (ARRAY(
+        SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
+            SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
+    ORDER BY problem IS NULL, 1 LIMIT 1) bad_column ON true
+WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'f') OFFSET 0) assessed

@@ -2,8 +2,15 @@
 
 CREATE OR REPLACE FUNCTION slipstream.check_eligibility(oid[]) RETURNS TABLE (table_oid oid, refusal text, key_columns int2[])
 LANGUAGE plpgsql STABLE AS $$
+#variable_conflict use_column
 BEGIN
-    RETURN QUERY /* eligibility query */;
+    RETURN QUERY SELECT e.oid, e.reason, e.key FROM (/* eligibility query */) e;
+END $$;
+
+-- The code of the refusal of the one table in $1. Relays of other releases call check_eligibility, so that keeps its columns.
+CREATE OR REPLACE FUNCTION slipstream.find_refusal_cause(oid[]) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT cause FROM (/* eligibility query */) e);
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.list_publications_in_snapshot(table_oid oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
@@ -176,12 +183,14 @@ BEGIN
         locked(oids) AS MATERIALIZED (SELECT ARRAY(SELECT unnest(slipstream.filter_locked_relations(array_agg(table_oid),
                 slipstream.list_covering_modes(CASE WHEN was_published THEN 'SHARE UPDATE EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END)))
             FROM t WHERE was_published <> (refusal IS NULL) GROUP BY was_published))
-        SELECT coalesce(jsonb_agg(to_jsonb(t) || jsonb_build_object('is_locked', table_oid = ANY (locked.oids)) ORDER BY table_oid), '[]') FROM t, locked);
+        SELECT coalesce(jsonb_agg(to_jsonb(t) || jsonb_build_object('is_locked', table_oid = ANY (locked.oids),
+            'cause', CASE WHEN was_published AND refusal IS NOT NULL THEN slipstream.find_refusal_cause(ARRAY[table_oid]) END)
+            ORDER BY table_oid), '[]') FROM t, locked);
 END $$;
 
--- Whether a refusal of eligibility.sql leaves the table's key intact and its values decodable, so that it can stay published.
+-- Whether a cause of eligibility.sql leaves the table's key intact and its values decodable, so that it can stay published.
 CREATE OR REPLACE FUNCTION slipstream.is_comparison_refusal(refusal text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
-    SELECT refusal ~ '^an implicit cast |operator class sorts or groups$'
+    SELECT refusal IN ('implicit_cast', 'operator_class')
 $$;
 
 -- Publishes or unpublishes each table, and describes the result. A lock that the command lacks would last until the user's
@@ -195,7 +204,7 @@ DECLARE
     entry jsonb;
 BEGIN
     FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_publication(%L)', oids)))
-        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, version text, is_view boolean, is_locked boolean)
+        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, version text, is_view boolean, is_locked boolean, cause text)
     LOOP
         IF t.is_view THEN
             RETURN NEXT slipstream.make_replication_entry('observe', t.table_oid, t.refusal IS NULL, t.refusal, NULL);
@@ -205,7 +214,7 @@ BEGIN
         mode := CASE WHEN published = t.was_published THEN 'observe' ELSE 'set' END;
         IF t.refusal IS NULL AND NOT published THEN
             INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
-        ELSIF t.was_published AND NOT t.is_locked AND slipstream.is_comparison_refusal(t.refusal) THEN
+        ELSIF t.was_published AND NOT t.is_locked AND slipstream.is_comparison_refusal(t.cause) THEN
             INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
             mode := 'patch'; -- Another transaction can drop the table before this one commits.
         ELSIF t.was_published AND NOT published THEN
