@@ -15,3 +15,8 @@ Only the reader of the bytes can verify them. That takes a modified server, or a
 This is an argument from the server's read path. None of the alternatives was built.
 
 `TestKnownIssueZeroedPageIsReadAsEmpty` shows the remaining window.
+
+## The same as a physical standby
+
+The window before detection was listed as a wrong answer. A physical standby with data checksums returns the same rows for a zeroed page and for a truncated file, and never detects either.
+So `TestDamagedFileIsReadAsOnAStandby` replaced the expected failure: it damages a real standby and a guarded server alike, compares their rows, and then expects the guard to report the damage.
