@@ -26,7 +26,7 @@ func TestIncompleteDescriptionsOfTheReleaseAreCompleted(t *testing.T) {
 		CREATE POLICY own ON job USING (id = 1); CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0)`)
 	// This is the state in which release d656498 leaves these objects.
 	pgtest.Exec(t, p.store, `DROP POLICY own ON public.job; CREATE POLICY dropped ON public.job USING (true); ALTER TABLE public.job OWNER TO CURRENT_USER;
-		ALTER DOMAIN public.positive DROP CONSTRAINT " not null";
+		UPDATE pg_type SET typnotnull = false WHERE typname = 'positive';
 		DO $$ BEGIN EXECUTE (SELECT format('DROP FUNCTION slipstream.check_%s CASCADE', oid) FROM slipstream.object WHERE class = 'check'); END $$;
 		DELETE FROM slipstream.object WHERE class IN ('check', 'policy');
 		UPDATE slipstream.object SET definition = definition - '{memberDigests,memberOIDs,notNull,isChecked}'::text[] WHERE class <> 'column'`)

@@ -13,9 +13,7 @@ import (
 // A domain's constraints decide the results of readers' casts. Apply must not evaluate them: they can call a user's
 // code, and the primary's rows need not satisfy them. So each is a CHECK that holds in every session of the store's
 // superuser. Its expression is in a function that the planner neither inlines nor evaluates, unless it calls no user's code.
-
-// notNullCheckName sorts before other names, because PostgreSQL checks NOT NULL first and the others by name.
-const notNullCheckName = " not null"
+// NOT NULL is in store_domains.sql.
 
 func formatReaderCheck(expression string) string {
 	return "CHECK (CASE WHEN SESSION_USER OPERATOR(pg_catalog.=) 'slipstream_store' THEN true ELSE " + expression + " END)"
@@ -128,17 +126,11 @@ func (r *reconciler) dropReplacedChecks(ctx context.Context) error {
 // reconcileDomainNullability follows the NOT NULL constraints of the changed domains.
 func (r *reconciler) reconcileDomainNullability(ctx context.Context) error {
 	for _, o := range r.changed {
-		if o.Class != description.ClassType || o.storeOID == 0 || o.NotNull == (o.previous != nil && o.previous.NotNull) {
+		mayBeNotNull := o.NotNull || o.previous != nil && o.previous.NotNull || o.Type.ID >= firstUnstableOID // A base domain can be.
+		if o.Class != description.ClassType || o.Kind != "d" || o.storeOID == 0 || !mayBeNotNull {
 			continue
 		}
-		domain, err := r.findStoreDomain(ctx, o.OID)
-		if err == nil { // An extension's script can have set the constraint itself.
-			err = r.exec(ctx, "ALTER DOMAIN %[1]s DROP NOT NULL; ALTER DOMAIN %[1]s DROP CONSTRAINT IF EXISTS %s", domain.name, sqltext.QuoteIdentifier(notNullCheckName))
-		}
-		if err == nil && o.NotNull {
-			err = r.replaceCheck(ctx, domain, notNullCheckName, fmt.Sprintf("num_nulls(VALUE) = 0 OR slipstream.reject_null(%d)", o.storeOID), true)
-		}
-		if err != nil {
+		if err := r.exec(ctx, "SELECT slipstream.set_domain_nullability(%d, %t)", o.storeOID, o.NotNull); err != nil {
 			return fmt.Errorf("follow NOT NULL of domain %q: %w", o.Name, err)
 		}
 	}

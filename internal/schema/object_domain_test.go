@@ -1,6 +1,11 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
+)
 
 func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 	t.Parallel()
@@ -16,11 +21,11 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		CREATE TYPE pair AS (a int, b int); CREATE DOMAIN ordered AS pair CHECK ((VALUE).a < (VALUE).b); -- A seed creates it in a later pass.
 		CREATE TABLE late (id int PRIMARY KEY, bounds ordered); CREATE POLICY own ON late USING (id = 1); COMMENT ON TABLE late IS 'late';
 		CREATE TABLE t (id small PRIMARY KEY, address email, sizes tiny[], other small);
-		INSERT INTO t VALUES (1, 'Ann@a', '{1}', (SELECT 1::small WHERE false))`)
+		INSERT INTO t VALUES (1, 'Ann@a', '{1}', 3)`)
 	const castsSQL = `SELECT concat(value, ' ', type, ' ', try_cast(value, type))
 		FROM unnest('{1,5,11,ANN@a,ROOT@a,NULL,"(2,1)"}'::text[]) value, unnest('{email,small,tiny,earth,ordered}'::regtype[]) type`
 	for _, migration := range []string{
-		"INSERT INTO t VALUES (5, 'b@a', '{2}', (SELECT 1::small WHERE false))",
+		"INSERT INTO t VALUES (5, 'b@a', '{2}', 3)",
 		"ALTER DOMAIN small ADD CONSTRAINT even CHECK (VALUE % 2 = 0) NOT VALID; ALTER DOMAIN email SET NOT NULL",
 		"ALTER DOMAIN small RENAME CONSTRAINT below_limit TO bounded; ALTER FUNCTION get_limit RENAME TO get_bound",
 		"", // A seed from the store copies rows that violate the constraints.
@@ -43,4 +48,16 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 	}
 	p.run("DROP TABLE t; DROP TABLE late; DROP DOMAIN email, small, tiny, ordered, rising CASCADE; DROP EXTENSION earthdistance")
 	p.checkSameResult(`SELECT proname::text FROM pg_proc WHERE proname ~ '^check_\d'`)
+}
+
+func TestNotNullCheckOfEarlierReleaseBecomesTheConstraint(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE DOMAIN quantity AS int NOT NULL; CREATE DOMAIN portion AS quantity")
+	pgtest.Exec(t, p.store, `UPDATE pg_type SET typnotnull = false WHERE typname = 'quantity';
+		CREATE FUNCTION slipstream.reject_null(oid) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE not_null_violation; END';
+		ALTER DOMAIN public.quantity ADD CONSTRAINT " not null" CHECK (num_nulls(VALUE) = 0 OR slipstream.reject_null(1));
+		DELETE FROM slipstream.migration WHERE name LIKE 'functions %'`)
+	p.must(migration.MigrateStore(t.Context(), p.store))
+	p.checkSameResult("SELECT concat(typname, typnotnull) FROM pg_type WHERE typname IN ('quantity', 'portion')")
+	p.checkRefused("SELECT NULL::portion", "domain portion does not allow null values")
 }

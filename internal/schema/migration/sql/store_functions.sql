@@ -185,9 +185,3 @@ BEGIN
     END IF;
     PERFORM slipstream.bind_function_body(callee) FROM unnest(callees) callee WHERE callee >= 16384;
 END $$;
-
--- Raises the error of a domain's NOT NULL constraint. See domain.go.
-CREATE OR REPLACE FUNCTION slipstream.reject_null(domain_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    RAISE not_null_violation USING MESSAGE = pg_catalog.format('domain %s does not allow null values', pg_catalog.format_type(domain_oid, NULL));
-END $$;
