@@ -191,7 +191,7 @@ func (s *Server) DSN(database string) string {
 	return "postgres:///" + url.PathEscape(database) + "?" + parameters.Encode()
 }
 
-// ParseTrustedDSN parses the DSN of a socket without authentication. It ignores the variables that requirement some, which are meant for the primary.
+// ParseTrustedDSN parses the DSN of a socket without authentication. It ignores the variables that require some, which are meant for the primary.
 func ParseTrustedDSN(dsn string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -18,27 +19,41 @@ import (
 )
 
 const (
-	// oracleSlotName is also the name of the slot's publication.
 	oracleSlotName = "chaos_oracle"
 	messagePrefix  = "chaos"
-	// decodeTimeout ends a silent connection. The workload commits many times a second.
-	decodeTimeout   = 20 * time.Second
+	// streamTimeout ends a silent connection. The workload commits many times a second.
+	streamTimeout   = 20 * time.Second
 	confirmInterval = time.Second
 )
 
-// commitOrder records the end LSN of each workload transaction from a logical slot. Its publication
-// is empty, so the slot yields only logical messages and commits; rows come from what the clients sent.
+// createOracleSlotSQL returns the position of a record.
+const createOracleSlotSQL = "(pg_create_physical_replication_slot('" + oracleSlotName + "', true)).lsn"
+
+// commitOrder records the end LSN of each workload transaction from the commit records in the WAL, which a physical slot retains.
+// A logical message names the transaction; its rows come from what the client sent. PostgreSQL can fail to decode a logical slot.
 type commitOrder struct {
 	dsn      string
 	recorder *recorder
-	// position is the end LSN of the latest commit that was received.
+	// position is the end LSN of the latest record that was received.
 	position          atomic.Uint64
 	lastTransactionID atomic.Int64
 	lastError         atomic.Pointer[error]
 
-	// connectionMutex is held for the life of each connection, and guards timeline.
+	// connectionMutex is held for the life of each connection, and guards the fields below.
 	connectionMutex sync.Mutex
 	timeline        int
+	// transactionIDs maps the primary's XIDs to the workload's transactions that have not committed.
+	transactionIDs map[uint32]int64
+}
+
+func (c *commitOrder) createSlot(ctx context.Context, conn *pgx.Conn) error {
+	position, err := queryLSN(ctx, conn, createOracleSlotSQL)
+	if err != nil {
+		return fmt.Errorf("create slot %s: %w", oracleSlotName, err)
+	}
+	c.position.Store(uint64(position))
+	c.transactionIDs = map[uint32]int64{}
+	return nil
 }
 
 // beginTimeline records a promotion, after the last commit that the stopped primary sent.
@@ -46,6 +61,7 @@ func (c *commitOrder) beginTimeline(promotion checker.Promotion) {
 	c.connectionMutex.Lock()
 	defer c.connectionMutex.Unlock()
 	c.timeline++
+	clear(c.transactionIDs)
 	c.position.Store(uint64(promotion.Fork))
 	c.recorder.record(checker.Event{Promotion: &promotion})
 }
@@ -68,29 +84,28 @@ func (c *commitOrder) follow(ctx context.Context) error {
 		return err
 	}
 	config.ConnectTimeout = connectTimeout
-	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", applicationName
-	config.RuntimeParams["wal_sender_timeout"] = strconv.FormatInt(decodeTimeout.Milliseconds(), 10)
-	config.RuntimeParams["logical_decoding_work_mem"] = "4GB" // A rebill that spills to disk would delay the slot.
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "true", applicationName
+	config.RuntimeParams["wal_sender_timeout"] = strconv.FormatInt(streamTimeout.Milliseconds(), 10)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(context.Background())
 	defer context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })()
-	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "messages 'true'", "publication_names '" + oracleSlotName + "'"}}
+	options := pglogrepl.StartReplicationOptions{Mode: pglogrepl.PhysicalReplication}
 	if err := pglogrepl.StartReplication(ctx, conn, oracleSlotName, pglogrepl.LSN(c.position.Load()), options); err != nil {
 		return err
 	}
-	var transactionID int64
+	splitter := recordSplitter{position: checker.LSN(c.position.Load())}
 	var confirmedAt time.Time
-	confirm := func(position pglogrepl.LSN) error {
+	confirm := func() error {
 		confirmedAt = time.Now()
-		if err := conn.Conn().SetDeadline(confirmedAt.Add(decodeTimeout)); err != nil {
+		if err := conn.Conn().SetDeadline(confirmedAt.Add(streamTimeout)); err != nil {
 			return err
 		}
-		return pglogrepl.SendStandbyStatusUpdate(ctx, conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: position})
+		return pglogrepl.SendStandbyStatusUpdate(ctx, conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: pglogrepl.LSN(c.position.Load())})
 	}
-	for err = confirm(pglogrepl.LSN(c.position.Load())); err == nil; {
+	for err = confirm(); err == nil; {
 		var message pgproto3.BackendMessage
 		if message, err = conn.ReceiveMessage(context.Background()); err != nil {
 			break
@@ -103,10 +118,16 @@ func (c *commitOrder) follow(ctx context.Context) error {
 				var keepalive pglogrepl.PrimaryKeepaliveMessage
 				// A primary that shuts down waits for this reply.
 				if keepalive, err = pglogrepl.ParsePrimaryKeepaliveMessage(message.Data[1:]); err == nil && keepalive.ReplyRequested {
-					err = confirm(keepalive.ServerWALEnd)
+					err = confirm()
 				}
-			} else if err = c.handleMessage(message.Data, &transactionID); err == nil && time.Since(confirmedAt) > confirmInterval {
-				err = confirm(pglogrepl.LSN(c.position.Load()))
+				break
+			}
+			var walData pglogrepl.XLogData
+			if walData, err = pglogrepl.ParseXLogData(message.Data[min(1, len(message.Data)):]); err == nil {
+				err = splitter.write(walData.WALData, c.handleRecord)
+			}
+			if err == nil && time.Since(confirmedAt) > confirmInterval {
+				err = confirm()
 			}
 		case *pgproto3.NoticeResponse:
 		default:
@@ -116,27 +137,18 @@ func (c *commitOrder) follow(ctx context.Context) error {
 	return err
 }
 
-// handleMessage processes one XLogData message. transactionID carries the id from a logical message to its commit.
-func (c *commitOrder) handleMessage(data []byte, transactionID *int64) error {
-	walData, err := pglogrepl.ParseXLogData(data[min(1, len(data)):])
-	if err != nil {
-		return err
+func (c *commitOrder) handleRecord(record walRecord, end checker.LSN) (err error) {
+	if record.isMessage() {
+		if _, content, isOwn := bytes.Cut(record[recordHeaderSize:], []byte(messagePrefix+"\x00")); isOwn {
+			c.transactionIDs[record.getXID()], err = strconv.ParseInt(string(content), 10, 64)
+		}
+	} else if id, isOwn := c.transactionIDs[record.getXID()]; isOwn && record.isCommit() {
+		delete(c.transactionIDs, record.getXID())
+		c.recorder.record(checker.Event{Commit: &checker.Commit{TransactionID: id, Position: end, Timeline: c.timeline}})
+		c.lastTransactionID.Store(id)
 	}
-	message, err := pglogrepl.Parse(walData.WALData)
-	switch message := message.(type) {
-	case *pglogrepl.LogicalDecodingMessage:
-		if message.Transactional && message.Prefix == messagePrefix {
-			*transactionID, err = strconv.ParseInt(string(message.Content), 10, 64)
-		}
-	case *pglogrepl.CommitMessage:
-		if position := uint64(message.TransactionEndLSN); position > c.position.Load() {
-			if *transactionID != 0 {
-				c.recorder.record(checker.Event{Commit: &checker.Commit{TransactionID: *transactionID, Position: checker.LSN(position), Timeline: c.timeline}})
-				c.lastTransactionID.Store(*transactionID)
-			}
-			c.position.Store(position)
-		}
-		*transactionID = 0
+	if err == nil {
+		c.position.Store(uint64(end))
 	}
 	return err
 }

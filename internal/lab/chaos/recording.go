@@ -75,7 +75,7 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+"CREATE PUBLICATION "+oracleSlotName); err != nil {
+	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL); err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
 	}
 	if r.freight != nil {
@@ -83,8 +83,8 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 			return err
 		}
 	}
-	if _, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", oracleSlotName); err != nil {
-		return fmt.Errorf("create slot %s: %w", oracleSlotName, err)
+	if err := r.commitOrder.createSlot(ctx, conn); err != nil {
+		return err
 	}
 	if _, err := queryPrimarySample(ctx, conn); err != nil {
 		return fmt.Errorf("sample the primary: %w", err)

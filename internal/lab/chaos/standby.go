@@ -288,7 +288,7 @@ func (i *injection) replacePrimary(lostEnd checker.LSN, endRecovery func(context
 	promotion := checker.Promotion{Start: i.fault.Start, LostEnd: lostEnd}
 	err := errors.Join(
 		endRecovery(ctx),
-		execute(ctx, d.Primary, "SELECT pg_create_logical_replication_slot('"+oracleSlotName+"', 'pgoutput')"),
+		execute(ctx, d.Primary, "SELECT "+createOracleSlotSQL),
 		useServer(ctx, d.Primary, func(conn *pgx.Conn) (err error) {
 			promotion.Fork, err = queryLSN(ctx, conn, "pg_last_wal_replay_lsn()")
 			return err

@@ -90,7 +90,7 @@ func (t Transaction) hasOperation(kind OperationKind) bool {
 	return slices.ContainsFunc(t.Operations, func(operation Operation) bool { return operation.Kind == kind })
 }
 
-// Commit is a transaction's end LSN according to logical decoding.
+// Commit is the end LSN of a transaction's commit record.
 type Commit struct {
 	TransactionID int64 `json:"transaction_id"`
 	Position      LSN   `json:"position"`
