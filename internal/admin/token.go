@@ -5,9 +5,6 @@ import (
 	"crypto/subtle"
 )
 
-// MinTokenBytes is the least length of a shared secret.
-const MinTokenBytes = 16
-
 // AreTokensEqual takes a time that depends on neither token's content.
 func AreTokensEqual(expected, actual string) bool {
 	expectedHash, actualHash := sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(actual))

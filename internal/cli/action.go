@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/textfile"
 )
 
 // replicaAction is an operator command that sends one request to each replica of a fleet.
@@ -69,9 +70,9 @@ func (a replicaAction[Result]) newCommand(command *cobra.Command) *cobra.Command
 	markCommandLineOnly(flags, "timeout")
 
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		token, err := readSecretFile("admin-token-file", *tokenPath)
+		token, err := textfile.ReadToken(*tokenPath)
 		if err != nil {
-			return err
+			return newUsageError("--admin-token-file: %w", err)
 		}
 		urls, err := targets.listURLs()
 		if err != nil {

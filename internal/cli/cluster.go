@@ -10,7 +10,7 @@ import (
 
 var sourceChoices = []string{server.SourceAuto, server.SourceWAL, server.SourcePgoutput}
 
-const postgresBinUsage = "`directory` with PostgreSQL's server programs (default: the newest installed version)"
+const postgresBinUsage = "`directory` with PostgreSQL's server programs (default: the major version of --primary, or the newest installed one)"
 
 func newClusterCommand() *cobra.Command {
 	options := cluster.Options{RelayCount: cluster.DefaultRelayCount, ReplicaCount: cluster.DefaultReplicaCount}

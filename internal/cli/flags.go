@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"slipstream/internal/primary"
+
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -129,7 +131,11 @@ func checkAddresses(flagName string, addresses []string) error {
 }
 
 // primaryFlags give the primary's DSN, directly or through a file.
-type primaryFlags struct{ dsn, path string }
+type primaryFlags struct {
+	dsn, path string
+	// logger receives the problems of a file that changes while a node runs.
+	logger *slog.Logger
+}
 
 func addPrimaryFlags(flags *pflag.FlagSet) *primaryFlags {
 	primary := &primaryFlags{}
@@ -148,7 +154,11 @@ func (p *primaryFlags) readOptionalDSN() (string, error) {
 	case p.dsn != "":
 		return "", newUsageError("--primary and --primary-file are both set; use one")
 	}
-	return readSecretFile("primary-file", p.path)
+	dsn, err := primary.ReadDSNFile(p.logger, p.path)
+	if err != nil {
+		return "", newUsageError("--primary-file: %w", err)
+	}
+	return dsn, nil
 }
 
 func (p *primaryFlags) readDSN() (string, error) {
@@ -157,21 +167,6 @@ func (p *primaryFlags) readDSN() (string, error) {
 		err = newUsageError("--primary or --primary-file is required (or %s, or the key primary in the --config file)", formatVariableName("primary"))
 	}
 	return dsn, err
-}
-
-// readSecretFile returns the text of the file without surrounding white space, or "" if path is empty.
-func readSecretFile(flagName, path string) (string, error) {
-	if path == "" {
-		return "", nil
-	}
-	text, err := readTextFile(path)
-	if err != nil {
-		return "", newUsageError("--%s: %w", flagName, err)
-	}
-	if text = strings.TrimSpace(text); text == "" {
-		return "", newUsageError("--%s: %s is empty", flagName, path)
-	}
-	return text, nil
 }
 
 // logFlags configure a node's log, which goes to standard error.

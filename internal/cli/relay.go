@@ -34,6 +34,8 @@ func newRelayCommand() *cobra.Command {
 			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
 			return err
 		}
+		config.Logger = log.newLogger(command)
+		primary.logger = config.Logger
 		if len(config.Upstreams) == 0 {
 			config.PrimaryDSN, err = primary.readDSN()
 		} else if command.Flags().Changed("primary") || command.Flags().Changed("primary-file") {
@@ -42,7 +44,6 @@ func newRelayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config.Logger = log.newLogger(command)
 		configureRuntime()
 		config.Logger.Info("starting a relay", "version", getVersion(), "data_dir", config.DataDirectory)
 		return server.Run(command.Context(), config)

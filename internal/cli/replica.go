@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
@@ -25,10 +24,10 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.RelaySecurity.TLSCAFile, "relay-tls-ca", "", "PEM `file` with the authorities that sign the relays' certificates")
 	flags.StringVar(&config.RelaySecurity.TokenFile, "relay-token-file", "", "`file` with the relays' token")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the store and for spilled changes")
-	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
+	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", "`directory` with PostgreSQL's server programs (default: those of the store, or for a new one the primary's major version)")
 	flags.StringVar(&config.ListenAddress, "listen", gateway.DefaultListenAddress, "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
-	adminTokenPath := flags.String("admin-token-file", "", "`file` with the secret that verify, resync and default-staleness must send; without it they work only from this machine")
+	flags.StringVar(&config.AdminTokenFile, "admin-token-file", "", "`file` with the secret that verify, resync and default-staleness must send; without it they work only from this machine")
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
@@ -55,16 +54,11 @@ func newReplicaCommand() *cobra.Command {
 		if config.MaxSnapshotAge < 0 || config.DrainDelay < 0 {
 			return newUsageError("--max-snapshot-age is %s and --drain-delay is %s, but neither may be negative", config.MaxSnapshotAge, config.DrainDelay)
 		}
+		config.Logger = log.newLogger(command)
+		primary.logger = config.Logger
 		if config.PrimaryDSN, err = primary.readDSN(); err != nil {
 			return err
 		}
-		if config.AdminToken, err = readSecretFile("admin-token-file", *adminTokenPath); err != nil {
-			return err
-		}
-		if config.AdminToken != "" && len(config.AdminToken) < admin.MinTokenBytes {
-			return newUsageError("the token in %s has %d bytes, expected at least %d (create one with `openssl rand -hex 32`)", *adminTokenPath, len(config.AdminToken), admin.MinTokenBytes)
-		}
-		config.Logger = log.newLogger(command)
 		configureRuntime()
 		relaxTimers()
 		config.Logger.Info("starting a replica", "version", getVersion(), "data_dir", config.DataDirectory)

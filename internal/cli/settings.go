@@ -3,24 +3,21 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
+
+	"slipstream/internal/textfile"
 
 	"github.com/agnivade/levenshtein"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
 	configFlag        = "config"
 	environmentPrefix = "SLIPSTREAM_"
-	maxFileBytes      = 1 << 20
 	// maxTypoDistance is the largest edit distance at which an unknown name counts as a mistyped one.
 	maxTypoDistance = 2
 	// alternativeAnnotation names the flag that is another form of the same setting.
@@ -107,7 +104,7 @@ func readEnvironment(command *cobra.Command, environment []string) (map[string]s
 // readConfigurationFile accepts only a node's own keys for a node. An operator command accepts any
 // command's keys, so that it can read a node's file.
 func readConfigurationFile(command *cobra.Command, path string) (map[string]setting, error) {
-	text, err := readTextFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("--config: %w", err)
 	}
@@ -201,20 +198,6 @@ func isRepeatable(flag *pflag.Flag) bool {
 	_, isSlice := flag.Value.(pflag.SliceValue)
 	_, isMap := flag.Value.(*mapValue)
 	return isSlice || isMap
-}
-
-// readTextFile returns a small file's text. A byte order mark selects its encoding; the default is UTF-8.
-func readTextFile(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
-	if err == nil && len(content) > maxFileBytes {
-		err = fmt.Errorf("%s is larger than %d bytes", path, maxFileBytes)
-	}
-	return string(content), err
 }
 
 // listSettingNames returns the flags of commands that a variable or the configuration file can set.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"slipstream/internal/testsupport"
+	"slipstream/internal/textfile"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -98,7 +99,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 		{arguments: "replica", file: "[relay]\nlisten = 1", expected: "the file has no sections"},
 		{arguments: "replica", file: "max-workers = 1\nmax_workers = 2", expected: "set twice"},
 		{arguments: "relay", file: "\nprimary = \"password=hunter2", expected: "settings:2:"},
-		{arguments: "relay", file: strings.Repeat("#", maxFileBytes+1), expected: "is larger than"},
+		{arguments: "relay", file: strings.Repeat("#", textfile.MaxSize+1), expected: "is larger than"},
 	} {
 		arguments := strings.Fields(test.arguments)
 		if test.file != "" {

@@ -29,6 +29,7 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/loopback"
 	"slipstream/internal/postgres"
+	"slipstream/internal/primary"
 	"slipstream/internal/storefiles"
 )
 
@@ -91,7 +92,7 @@ type Cluster struct {
 // Start starts the primary and then every node. It does not wait until the nodes are ready.
 // ctx bounds only the start: the processes run until Stop, Kill or the exit of this process.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	c, err := open(options)
+	c, err := open(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func open(options Options) (*Cluster, error) {
+func open(ctx context.Context, options Options) (*Cluster, error) {
 	switch {
 	case options.Directory == "":
 		return nil, errors.New("the cluster's data directory is not set")
@@ -120,7 +121,12 @@ func open(options Options) (*Cluster, error) {
 		return nil, fmt.Errorf("locate the slipstream program: %w", err)
 	}
 	c := &Cluster{options: options, ports: &loopback.PortAllocator{NextPort: options.BasePort}}
-	if c.Installation, err = postgres.Find(options.PostgresBinDirectory); err != nil {
+	if options.PrimaryDSN == "" {
+		c.Installation, err = postgres.Find(options.PostgresBinDirectory)
+	} else {
+		c.Installation, err = primary.FindStoreInstallation(ctx, options.PrimaryDSN, options.PostgresBinDirectory)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if c.control, err = datadir.Open(filepath.Join(options.Directory, "control"), "cluster", formatVersion); err != nil {

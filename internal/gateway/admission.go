@@ -49,7 +49,7 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 	isOwnFile := s.server.hostRules != nil
 	switch primary := s.login.policy.HostRules; {
 	case isOwnFile:
-		rules = s.server.hostRules.reload()
+		rules = s.server.hostRules.Load()
 	case primary == nil:
 		return hba.MethodMD5, nil
 	case primary.Failure != "":

@@ -49,6 +49,7 @@ import (
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
+	"slipstream/internal/textfile"
 )
 
 // Defaults for the zero values of Config.
@@ -106,8 +107,8 @@ type Server struct {
 	config   Config
 	listener net.Listener
 	// certificate is nil without TLS, and hostRules without Config.HBAFile.
-	certificate *reloadedFile[tls.Certificate]
-	hostRules   *reloadedFile[[]hba.Rule]
+	certificate *textfile.Reloader[tls.Certificate]
+	hostRules   *textfile.Reloader[[]hba.Rule]
 	// mockSaltKey derives the salts shown for roles that do not exist.
 	mockSaltKey string
 	catalog     *catalog

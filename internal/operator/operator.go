@@ -48,9 +48,9 @@ var ErrInvalidRequest = errors.New("invalid request")
 
 // NewHandler serves one endpoint. If token is empty, it serves only clients on this machine;
 // otherwise only those that send token as their bearer token.
-func NewHandler[Request, Response any](token string, serve func(context.Context, Request) (Response, error)) http.Handler {
+func NewHandler[Request, Response any](loadToken func() string, serve func(context.Context, Request) (Response, error)) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if err := authorize(request, token); err != nil {
+		if err := authorize(request, loadToken()); err != nil {
 			http.Error(response, err.Error(), http.StatusForbidden)
 			return
 		}

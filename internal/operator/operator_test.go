@@ -27,7 +27,7 @@ func TestHandlerServesOnlyAuthorizedRequests(t *testing.T) {
 		{name: "mistyped field", remoteAddress: local, body: `"table": ["a"]`, expected: http.StatusBadRequest},
 	} {
 		wasServed := false
-		handler := NewHandler(test.token, func(context.Context, TablesRequest) (ResyncResponse, error) {
+		handler := NewHandler(func() string { return test.token }, func(context.Context, TablesRequest) (ResyncResponse, error) {
 			wasServed = true
 			return ResyncResponse{}, nil
 		})

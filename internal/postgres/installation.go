@@ -9,14 +9,23 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
 // BinDirectoryVariable names the environment variable that selects an installation.
 const BinDirectoryVariable = "SLIPSTREAM_PG_BIN"
 
-// MinimumMajorVersion is the oldest supported PostgreSQL.
-const MinimumMajorVersion = 14
+// The major versions that are tested, for a primary and for a store.
+const (
+	MinimumMajorVersion = 14
+	MaximumMajorVersion = 18
+)
+
+// IsSupported reports whether majorVersion is a tested one.
+func IsSupported(majorVersion int) bool {
+	return majorVersion >= MinimumMajorVersion && majorVersion <= MaximumMajorVersion
+}
 
 // Installation is a directory with PostgreSQL's server programs.
 type Installation struct {
@@ -26,11 +35,21 @@ type Installation struct {
 
 var majorVersionPattern = regexp.MustCompile(`\(PostgreSQL\) (\d+)`)
 
-// Find returns the installation in binDirectory or, if that is empty, in $SLIPSTREAM_PG_BIN.
-// Without either it returns the newest one on PATH or in a Debian or Red Hat package directory.
+// Find returns the newest installation of List.
 func Find(binDirectory string) (Installation, error) {
+	installations, err := List(binDirectory)
+	if err != nil {
+		return Installation{}, err
+	}
+	return installations[len(installations)-1], nil
+}
+
+// List returns the installation in binDirectory or, if that is empty, in $SLIPSTREAM_PG_BIN. Without either it returns
+// one for each supported major version on PATH or in a Debian or Red Hat package directory, oldest first, and at least one.
+func List(binDirectory string) ([]Installation, error) {
 	if binDirectory = cmp.Or(binDirectory, os.Getenv(BinDirectoryVariable)); binDirectory != "" {
-		return inspectProgram(filepath.Join(binDirectory, "postgres"))
+		installation, err := inspectProgram(filepath.Join(binDirectory, "postgres"))
+		return []Installation{installation}, err
 	}
 	var programs []string
 	if program, err := exec.LookPath("postgres"); err == nil {
@@ -40,19 +59,32 @@ func Find(binDirectory string) (Installation, error) {
 		matches, _ := filepath.Glob(pattern) // Fails only for a malformed pattern.
 		programs = append(programs, matches...)
 	}
-	var newest Installation
-	failures := []error{fmt.Errorf("no PostgreSQL %d or later found on PATH, in /usr/lib/postgresql or in /usr/pgsql-*: install the server package, or set --pg-bin", MinimumMajorVersion)}
+	var installations []Installation
+	failures := []error{fmt.Errorf("no PostgreSQL %d to %d found on PATH, in /usr/lib/postgresql or in /usr/pgsql-*: "+
+		"install the server package, or set --pg-bin", MinimumMajorVersion, MaximumMajorVersion)}
 	for _, program := range programs {
-		installation, err := inspectProgram(program)
-		failures = append(failures, err)
-		if installation.MajorVersion > newest.MajorVersion {
-			newest = installation
+		if installation, err := inspectProgram(program); err != nil {
+			failures = append(failures, err)
+		} else {
+			installations = append(installations, installation)
 		}
 	}
-	if newest.MajorVersion == 0 {
-		return Installation{}, errors.Join(failures...)
+	if len(installations) == 0 {
+		return nil, errors.Join(failures...)
 	}
-	return newest, nil
+	slices.SortStableFunc(installations, func(a, b Installation) int { return a.MajorVersion - b.MajorVersion })
+	return slices.CompactFunc(installations, func(a, b Installation) bool { return a.MajorVersion == b.MajorVersion }), nil
+}
+
+// SelectForPrimary returns the element of a result of List that answers most like a primary: the oldest that is not older than it.
+// If there is none it returns the newest.
+func SelectForPrimary(installations []Installation, primaryMajorVersion int) Installation {
+	for _, installation := range installations {
+		if installation.MajorVersion >= primaryMajorVersion {
+			return installation
+		}
+	}
+	return installations[len(installations)-1]
 }
 
 func inspectProgram(program string) (Installation, error) {
@@ -72,8 +104,9 @@ func inspectProgram(program string) (Installation, error) {
 		return Installation{}, fmt.Errorf("%s --version printed %q, which is not a PostgreSQL version", resolved, output)
 	}
 	majorVersion, err := strconv.Atoi(string(match[1]))
-	if err != nil || majorVersion < MinimumMajorVersion {
-		return Installation{}, fmt.Errorf("%s is PostgreSQL %s, but %d or later is required", resolved, match[1], MinimumMajorVersion)
+	if err != nil || !IsSupported(majorVersion) {
+		return Installation{}, fmt.Errorf("%s is PostgreSQL %s, but only %d to %d are supported",
+			resolved, match[1], MinimumMajorVersion, MaximumMajorVersion)
 	}
 	return Installation{BinDirectory: filepath.Dir(resolved), MajorVersion: majorVersion}, nil
 }

@@ -67,6 +67,17 @@ func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 	return ConnectConfig(ctx, config)
 }
 
+// ConnectAnyVersion is Connect for a caller that installs and replicates nothing, and so works on an unsupported version.
+func ConnectAnyVersion(ctx context.Context, dsn string) (*pgx.Conn, error) {
+	config, err := ParseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	config.ValidateConnect = validateAnyVersion
+	return ConnectConfig(ctx, config)
+}
+
+// ConnectConfig is Connect for a result of ParseDSN.
 func ConnectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
 	conn, err := connectToPrimary(ctx, config, connectHost)
 	if err != nil {
@@ -143,6 +154,7 @@ func Close(conn interface{ Close(context.Context) error }) {
 	_ = conn.Close(ctx)
 }
 
+// ParseDSN returns the configuration of a connection to the primary. Its errors never contain the password.
 func ParseDSN(dsn string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
@@ -157,6 +169,7 @@ func ParseDSN(dsn string) (*pgx.ConnConfig, error) {
 	}
 	config.DialFunc = Transport{}.newDialFunc(config.ConnectTimeout)
 	config.ValidateConnect = validateSession
+	FollowPassword(config, dsn)
 	for name, value := range sessionSettings {
 		config.RuntimeParams[name] = value
 	}
@@ -169,8 +182,15 @@ func ParseDSN(dsn string) (*pgx.ConnConfig, error) {
 // quotesInput reports whether the message of err may contain a part of the DSN.
 func quotesInput(err error) bool { return strings.ContainsAny(err.Error(), "\"`") }
 
-// validateSession rejects a standby, so that the next host of the DSN is tried.
 func validateSession(ctx context.Context, conn *pgconn.PgConn) error {
+	if err := checkVersion(conn); err != nil {
+		return err
+	}
+	return validateAnyVersion(ctx, conn)
+}
+
+// validateAnyVersion rejects a standby, so that the next host of the DSN is tried.
+func validateAnyVersion(ctx context.Context, conn *pgconn.PgConn) error {
 	if conn.ParameterStatus("in_hot_standby") == "on" {
 		return errors.New("server is a standby (in_hot_standby=on)")
 	}

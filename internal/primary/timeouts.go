@@ -3,6 +3,7 @@ package primary
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,9 +27,15 @@ func connectWithoutTimeouts[Conn any](ctx context.Context, config *pgx.ConnConfi
 	validate := config.ValidateConnect
 	var isInterrupted, hasTransactionTimeout bool
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		if err := conn.Exec(ctx, statements+disableTransactionTimeoutSQL).Close(); err != nil {
+		err := checkDirectConnection(ctx, conn)
+		if errors.Is(err, ErrPooler) {
+			return err
+		} else if err == nil {
+			err = conn.Exec(ctx, statements+disableTransactionTimeoutSQL).Close()
+		}
+		if err != nil {
 			// The message of a timeout that ends the session can get lost, so this takes any failure for one.
-			isInterrupted, hasTransactionTimeout = ctx.Err() == nil, conn.ParameterStatus("server_version") >= "17"
+			isInterrupted, hasTransactionTimeout = ctx.Err() == nil, GetMajorVersion(conn) >= 17
 			return err
 		} else if validate == nil {
 			return nil
@@ -61,5 +68,5 @@ func ConnectLogical(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn
 }
 
 func connectPgConn(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
-	return pgconn.ConnectConfig(ctx, &config.Config)
+	return pgconn.ConnectConfig(ctx, config.Config.Copy()) // FollowPassword writes to it.
 }

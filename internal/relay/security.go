@@ -5,15 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
-	"os"
-	"strings"
-	"sync/atomic"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/textfile"
 )
-
-const maxTokenBytes = 1024
 
 // Security protects connections to a relay. Off loopback, TLS and the token are required.
 type Security struct {
@@ -26,22 +23,6 @@ type Security struct {
 	TokenFile string
 }
 
-func (s Security) readToken() (string, error) {
-	if s.TokenFile == "" {
-		return "", nil
-	}
-	content, err := os.ReadFile(s.TokenFile)
-	if err != nil {
-		return "", fmt.Errorf("read the relay token: %w", err)
-	}
-	token := strings.TrimSpace(string(content))
-	if len(token) < admin.MinTokenBytes || len(token) > maxTokenBytes {
-		return "", fmt.Errorf("relay token in %s has %d bytes, expected %d to %d (create one with `openssl rand -hex 32`)",
-			s.TokenFile, len(token), admin.MinTokenBytes, maxTokenBytes)
-	}
-	return token, nil
-}
-
 // isLoopback decides by the address's text alone, so that the answer does not depend on DNS.
 func isLoopback(address string) (bool, error) {
 	host, _, err := net.SplitHostPort(address)
@@ -52,42 +33,35 @@ func isLoopback(address string) (bool, error) {
 }
 
 // Listen binds address, with TLS if it is configured, and returns the token that clients must send.
-func (s Security) Listen(address string) (net.Listener, string, error) {
+func (s Security) Listen(address string, logger *slog.Logger) (net.Listener, *textfile.Reloader[string], error) {
 	isLocal, err := isLoopback(address)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	if (s.TLSCertFile == "") != (s.TLSKeyFile == "") {
-		return nil, "", errors.New("the relay's TLS certificate file and key file must be given together")
+		return nil, nil, errors.New("the relay's TLS certificate file and key file must be given together")
 	}
 	if !isLocal && (s.TLSCertFile == "" || s.TokenFile == "") {
-		return nil, "", fmt.Errorf("listen address %q is not on loopback and a relay serves every row: "+
+		return nil, nil, fmt.Errorf("listen address %q is not on loopback and a relay serves every row: "+
 			"give a TLS certificate file, a TLS key file and a token file", address)
 	}
-	token, err := s.readToken()
+	token, err := textfile.NewTokenReloader(logger, s.TokenFile)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, fmt.Errorf("read the relay token: %w", err)
 	}
-	// The files are read for each connection, so that a renewed certificate needs no restart. Invalid files keep the last valid one in use.
-	var lastValid atomic.Pointer[tls.Certificate]
-	loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if certificate, err := tls.LoadX509KeyPair(s.TLSCertFile, s.TLSKeyFile); err == nil {
-			lastValid.Store(&certificate)
-		} else if lastValid.Load() == nil {
-			return nil, err
-		}
-		return lastValid.Load(), nil
-	}
+	var certificate *textfile.Reloader[tls.Certificate]
 	if s.TLSCertFile != "" {
-		if _, err := loadCertificate(nil); err != nil {
-			return nil, "", fmt.Errorf("load the relay's TLS certificate %s and key %s: %w", s.TLSCertFile, s.TLSKeyFile, err)
+		read := func() (tls.Certificate, error) { return textfile.ReadCertificate(s.TLSCertFile, s.TLSKeyFile) }
+		if certificate, err = textfile.NewReloader(logger, read); err != nil {
+			return nil, nil, err
 		}
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, "", fmt.Errorf("listen on relay address %q: %w", address, err)
+		return nil, nil, fmt.Errorf("listen on relay address %q: %w", address, err)
 	}
-	if s.TLSCertFile != "" {
+	if certificate != nil {
+		loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(certificate.Load()), nil }
 		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: loadCertificate})
 	}
 	return listener, token, nil
@@ -102,19 +76,21 @@ func (s Security) loadClientCredentials(address string) (string, *tls.Config, er
 	if !isLocal && s.TokenFile == "" {
 		return "", nil, fmt.Errorf("relay address %q is not on loopback: give a token file, and a CA file unless the system trusts the relay's certificate", address)
 	}
-	token, err := s.readToken()
-	if err != nil || (isLocal && s.TLSCAFile == "") {
-		return token, nil, err
+	token, err := textfile.ReadToken(s.TokenFile)
+	if err != nil {
+		return "", nil, fmt.Errorf("read the relay token: %w", err)
+	} else if isLocal && s.TLSCAFile == "" {
+		return token, nil, nil
 	}
 	config := &tls.Config{MinVersion: tls.VersionTLS13}
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	if s.TLSCAFile != "" {
-		certificates, err := os.ReadFile(s.TLSCAFile)
+		certificates, err := textfile.Read(s.TLSCAFile)
 		if err != nil {
 			return "", nil, fmt.Errorf("read the relay CA file: %w", err)
 		}
 		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(certificates) {
+		if !config.RootCAs.AppendCertsFromPEM([]byte(certificates)) {
 			return "", nil, fmt.Errorf("relay CA file %s holds no PEM certificate", s.TLSCAFile)
 		}
 	}

@@ -205,7 +205,7 @@ func (n *node) openDatabase(ctx context.Context, database string) error {
 		if _, err := conn.Exec(ctx, gateway.InstallSQL()); err != nil {
 			return fmt.Errorf("install the gateway's functions: %w", err)
 		}
-		if err := configureReaderRole(ctx, conn, n.readerPassword); err != nil {
+		if err := n.readerPassword.configureRole(ctx, conn); err != nil {
 			return err
 		}
 		return schema.ApplyOptions(ctx, conn, n.config.Schema)
@@ -261,6 +261,9 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		}
 		if err := schema.CheckDatabaseName(ctx, conn); err != nil {
+			return err
+		}
+		if err := n.readerPassword.followFile(ctx, conn); err != nil {
 			return err
 		}
 		if err := schedule.RunIfDue(ctx, conn, func() error {

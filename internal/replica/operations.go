@@ -32,7 +32,7 @@ const (
 
 // newOperatorHandlers returns the admin endpoints that act on the replica.
 func (n *node) newOperatorHandlers() map[string]http.Handler {
-	token := n.config.AdminToken
+	token := n.adminToken.Load
 	return map[string]http.Handler{
 		"POST " + operator.VerifyPath:    operator.NewHandler(token, n.verifyTables),
 		"POST " + operator.ResyncPath:    operator.NewHandler(token, n.resyncTables),

@@ -3,27 +3,69 @@ package replica
 import (
 	"context"
 	"fmt"
-	"os"
+	"log/slog"
 	"strings"
+	"sync/atomic"
+	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/primary"
 	"slipstream/internal/schema"
+	"slipstream/internal/textfile"
 )
 
-func readReaderPassword(path string) (string, error) {
-	if path == "" {
-		return "", nil
+// readerPassword keeps the password of the local reader role equal to that in a file.
+type readerPassword struct {
+	file   *textfile.Reloader[string]
+	logger *slog.Logger
+	// attempted is the password that was last sent to the store.
+	attempted atomic.Pointer[string]
+}
+
+// open accepts an empty path, with which the role cannot log in.
+func (r *readerPassword) open(logger *slog.Logger, path string) (err error) {
+	r.logger = logger
+	r.file, err = textfile.NewReloader(logger, func() (string, error) {
+		if path == "" {
+			return "", nil
+		}
+		password, err := textfile.ReadSecret(path)
+		if err != nil {
+			return "", fmt.Errorf("--reader-password-file: %w", err)
+		} else if !utf8.ValidString(password) || strings.ContainsAny(password, "\r\n") {
+			return "", fmt.Errorf("--reader-password-file: %s is not one line of UTF-8", path)
+		}
+		return password, nil
+	})
+	return err
+}
+
+// configureRole runs after each start of the store. A seed cannot make the store accept a password that it refuses.
+func (r *readerPassword) configureRole(ctx context.Context, conn *pgx.Conn) error {
+	password := r.file.Load()
+	err := configureReaderRole(ctx, conn, password)
+	if primary.HasErrorCode(err, pgerrcode.CharacterNotInRepertoire, pgerrcode.UntranslatableCharacter) {
+		err = fmt.Errorf("%w: the password in --reader-password-file is not valid in the database's encoding", errConfiguration)
+	} else if err != nil {
+		return err
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("read the reader password: %w", err)
+	r.attempted.Store(&password)
+	return err
+}
+
+// followFile applies a changed password. The previous one stays in use if the store refuses it.
+func (r *readerPassword) followFile(ctx context.Context, conn *pgx.Conn) error {
+	if attempted := r.attempted.Load(); attempted == nil || *attempted == r.file.Load() {
+		return nil
 	}
-	password := strings.TrimRight(string(content), "\r\n")
-	if password == "" {
-		return "", fmt.Errorf("the reader password file %s is empty", path)
+	err := r.configureRole(ctx, conn)
+	if err == nil || conn.IsClosed() {
+		return err
 	}
-	return password, nil
+	r.logger.Warn("the reader role keeps its previous password", "error", err)
+	return nil
 }
 
 // hideStatementsSQL keeps the rest of the transaction out of the store's log and of pg_stat_statements.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -33,6 +32,7 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/integrity"
 	"slipstream/internal/storefiles"
+	"slipstream/internal/textfile"
 )
 
 // formatVersion covers the data directory's layout and the store's schema slipstream.
@@ -55,8 +55,8 @@ type Config struct {
 	ReaderPasswordFile string
 	MaxSnapshotAge     time.Duration
 	DisableCPUPinning  bool
-	// AdminToken admits operators on other machines to the endpoints of package operator.
-	AdminToken string
+	// AdminTokenFile admits operators on other machines to the endpoints of package operator.
+	AdminTokenFile string
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted,
 	// so that a load balancer notices before a client does.
 	DrainDelay time.Duration
@@ -77,7 +77,8 @@ type node struct {
 	config         Config
 	logger         *slog.Logger
 	directory      string
-	readerPassword string
+	readerPassword readerPassword
+	adminToken     *textfile.Reloader[string]
 	serverConfig   postgres.Config
 	server         *postgres.Server
 	medium         *storefiles.Medium
@@ -138,7 +139,12 @@ func Run(ctx context.Context, config Config) error {
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err
 	}
-	if err := n.openStore(); err != nil {
+	if n.adminToken, err = textfile.NewTokenReloader(n.logger, config.AdminTokenFile); err != nil {
+		return fmt.Errorf("%w: --admin-token-file: %w", errConfiguration, err)
+	}
+	if err := n.openStore(ctx); ctx.Err() != nil && err != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer n.closeStore(ctx)
@@ -196,13 +202,13 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func (n *node) openStore() (err error) {
-	if n.readerPassword, err = readReaderPassword(n.config.ReaderPasswordFile); err != nil {
+func (n *node) openStore(ctx context.Context) (err error) {
+	if err := n.readerPassword.open(n.logger, n.config.ReaderPasswordFile); err != nil {
 		return configerror.Wrap(err)
 	}
-	installation, err := n.findInstallation()
+	installation, err := n.findInstallation(ctx)
 	if err != nil {
-		return configerror.Wrap(err)
+		return err
 	}
 	settings, err := buildStoreSettings(n.config, installation)
 	if err != nil {
@@ -220,17 +226,6 @@ func (n *node) openStore() (err error) {
 		return errors.Join(err, n.server.Close())
 	}
 	return nil
-}
-
-// findInstallation keeps the installation that created the store unless another is configured:
-// a newly installed major version must not make the replica seed again by itself.
-func (n *node) findInstallation() (postgres.Installation, error) {
-	if state, err := n.readSeedState(); err == nil && n.config.PostgresBinDirectory == "" && os.Getenv(postgres.BinDirectoryVariable) == "" {
-		if installation, err := postgres.Find(state.BinDirectory); err == nil {
-			return installation, nil
-		}
-	}
-	return postgres.Find(n.config.PostgresBinDirectory)
 }
 
 func (n *node) getSpillDirectory() string { return filepath.Join(n.directory, "spill") }

@@ -27,6 +27,14 @@ func RequireNoError(t testing.TB, err error) {
 	}
 }
 
+// SkipIfShort leaves a test that starts servers or runs for long out of make test-unit.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("not a unit test")
+	}
+}
+
 // NewContext returns a context that ends with the test, or after two minutes.
 func NewContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

@@ -2,12 +2,8 @@ package clients
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
-
-	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -74,34 +70,8 @@ func testPgbench(t *testing.T, e *environment) {
 }
 
 func startPgBouncer(t *testing.T, replica endpoint) endpoint {
-	program, err := exec.LookPath("pgbouncer")
-	if err != nil {
-		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
-			t.Skip("PgBouncer is not installed (Debian package pgbouncer)")
-		}
-	}
-	pooler := endpoint{"127.0.0.1", uint16(pgtest.FindFreePort(t)), replica.database}
-	// One server connection makes all clients share a session.
-	configuration := testsupport.WriteFile(t, "pgbouncer.ini", fmt.Sprintf(`[databases]
-%s = host=%s port=%d user=app password=secret
-[pgbouncer]
-listen_addr = %s
-listen_port = %d
-unix_socket_dir =
-auth_type = any
-pool_mode = transaction
-default_pool_size = 1
-`, replica.database, replica.host, replica.port, pooler.host, pooler.port))
-	command := exec.Command(program, configuration)
-	if os.Geteuid() == 0 {
-		command.Args = append(command.Args, "--user=nobody")
-	}
-	testsupport.StartProgram(t, command)
-	pgtest.WaitUntil(t, "PgBouncer accepts connections", func() bool {
-		conn, err := pgx.Connect(t.Context(), pooler.getURL())
-		return err == nil && conn.Close(t.Context()) == nil
-	})
-	return pooler
+	port := pgtest.StartPgBouncer(t, fmt.Sprintf("host=%s port=%d user=app password=secret", replica.host, replica.port))
+	return endpoint{"127.0.0.1", uint16(port), replica.database}
 }
 
 func testPgBouncer(t *testing.T, e *environment) {

@@ -20,6 +20,7 @@ import (
 // It has the race detector if the test does. SLIPSTREAM_TEST_EXECUTABLE names another, for a machine without the module.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	if path := os.Getenv("SLIPSTREAM_TEST_EXECUTABLE"); path != "" {
 		return path
 	}
@@ -34,6 +35,7 @@ func BuildExecutable(t testing.TB) string {
 // BuildStaticExecutable builds the program without cgo, as a release does, and so without the race detector.
 func BuildStaticExecutable(t testing.TB) string {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	path, err := buildStaticOnce()
 	testsupport.RequireNoError(t, err)
 	return path

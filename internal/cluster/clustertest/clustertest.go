@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/storefiles"
+	"slipstream/internal/testsupport"
 )
 
 // Timeout bounds each wait of this package. It allows for the race detector on two busy cores.
@@ -91,6 +92,7 @@ func GetSmallPrimarySettings(settings map[string]string) map[string]string {
 // race or a panic in any node fails it, and a failed test prints the end of every log.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	if options.Source == "wal" {
 		pgtest.RequireWALDecoder(t)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/loopback"
 	"slipstream/internal/postgres"
+	"slipstream/internal/testsupport"
 )
 
 // Database is the database that a Server's methods use.
@@ -28,11 +29,17 @@ type Server struct {
 // socket and on a free loopback port. The settings override the defaults. With hot_standby = off it recovers as a store does.
 func Start(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
 	t.Helper()
-	return startServer(t, settings, initdbArguments, func(server *postgres.Server) error { return server.Initialize(t.Context()) })
+	return startServer(t, settings, initdbArguments, func(server *postgres.Server) error {
+		if len(initdbArguments) > 0 {
+			return server.Initialize(t.Context())
+		}
+		return initializeFromTemplate(t.Context(), server)
+	})
 }
 
 func startServer(t testing.TB, settings map[string]string, initdbArguments []string, initialize func(*postgres.Server) error) *Server {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	installation, err := postgres.Find("")
 	if err != nil {
 		t.Fatal(err)

@@ -8,21 +8,16 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/postgres"
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/slot"
-)
-
-// The supported major versions of the primary.
-const (
-	MinimumMajorVersion = 14
-	MaximumMajorVersion = 18
 )
 
 // Preflight inspects the primary without changing it and reports every problem with its fix.
 // The error is non-nil only if the inspection itself failed.
 func Preflight(ctx context.Context, dsn string) (Report, error) {
 	report := Report{Problems: []Problem{}}
-	conn, err := primary.Connect(ctx, dsn)
+	conn, err := primary.ConnectAnyVersion(ctx, dsn)
 	if err != nil {
 		return report, err
 	}
@@ -34,8 +29,8 @@ func Preflight(ctx context.Context, dsn string) (Report, error) {
 	if err != nil {
 		return report, fmt.Errorf("read the primary's version: %w", err)
 	}
-	if majorVersion < MinimumMajorVersion || majorVersion > MaximumMajorVersion {
-		report.addProblem(SeverityError, fmt.Sprintf("Use PostgreSQL %d to %d.", MinimumMajorVersion, MaximumMajorVersion),
+	if !postgres.IsSupported(majorVersion) {
+		report.addProblem(SeverityError, fmt.Sprintf("Use PostgreSQL %d to %d.", postgres.MinimumMajorVersion, postgres.MaximumMajorVersion),
 			"PostgreSQL %s is not supported", report.ServerVersion)
 		return report, nil
 	}

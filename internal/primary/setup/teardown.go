@@ -48,7 +48,7 @@ type slotEntry struct {
 // event triggers, the publication and the schema slipstream. It needs no relay and is idempotent.
 func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	report := TeardownReport{DroppedSlots: []string{}, ActiveSlots: []string{}}
-	conn, err := primary.Connect(ctx, dsn)
+	conn, err := primary.ConnectAnyVersion(ctx, dsn)
 	if err != nil {
 		return report, err
 	}

@@ -127,7 +127,7 @@ func newNode(config Config) (*node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
 	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting, restoreFormat: func() error { return nil }}
-	listener, token, err := config.Security.Listen(config.ListenAddress)
+	listener, token, err := config.Security.Listen(config.ListenAddress, config.Logger)
 	if _, isSocketErr := errors.AsType[*net.OpError](err); isSocketErr {
 		return nil, err
 	} else if err != nil {

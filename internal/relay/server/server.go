@@ -21,6 +21,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
+	"slipstream/internal/textfile"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // server accepts the connections of replicas and of following relays.
 type server struct {
 	listener net.Listener
-	token    string
+	token    *textfile.Reloader[string]
 	logger   *slog.Logger
 	// getFeed returns the feed if it is streaming, and else the reason.
 	getFeed func() (*logGeneration, error)
@@ -78,7 +79,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 
 	conn := wire.NewConn(transport)
 	hello, err := conn.ReadHello()
-	if err == nil && s.token != "" && !admin.AreTokensEqual(s.token, hello.Token) {
+	if token := s.token.Load(); err == nil && token != "" && !admin.AreTokensEqual(token, hello.Token) {
 		err = errors.New("the relay token is missing or wrong")
 	}
 	if err != nil {

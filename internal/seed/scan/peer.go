@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
 const peerConnectTimeout = 5 * time.Second
@@ -80,6 +81,7 @@ func buildPeerConfig(primaryDSN, address string) (*pgx.ConnConfig, error) {
 	}
 	config.Host, config.Port, config.TLSConfig, config.Fallbacks = host, uint16(port), retarget(config.TLSConfig), fallbacks
 	config.ValidateConnect = nil
+	primary.FollowPassword(config, primaryDSN)
 	config.ConnectTimeout = peerConnectTimeout
 	// The other connections import the exporter's snapshot or read the catalog, at any staleness.
 	config.RuntimeParams["slipstream.max_staleness"] = "off"

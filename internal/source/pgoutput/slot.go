@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
 const (
@@ -104,12 +105,8 @@ func checkSlot(ctx context.Context, conn *pgconn.PgConn, name string, after chan
 // createSlot creates the slot and returns its consistent point. The server first waits for every
 // transaction that has written and is still open.
 func createSlot(ctx context.Context, conn *pgconn.PgConn, name string) (change.Position, error) {
-	var majorVersion int
-	if _, err := fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &majorVersion); err != nil {
-		return 0, fmt.Errorf("parse server_version %q: %w", conn.ParameterStatus("server_version"), err)
-	}
 	options := "NOEXPORT_SNAPSHOT"
-	if majorVersion >= failoverMajorVersion {
+	if primary.GetMajorVersion(conn) >= failoverMajorVersion {
 		options = "(SNAPSHOT 'nothing', FAILOVER true)"
 	}
 	result, err := pglogrepl.ParseCreateReplicationSlot(conn.Exec(ctx, fmt.Sprintf(`CREATE_REPLICATION_SLOT "%s" LOGICAL %s %s`, name, pluginName, options)))
