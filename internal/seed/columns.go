@@ -31,7 +31,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
 		}
 		isBinary := table.CanCopyAsBinary(index) && (allowsBinary || table.HasInexactText[index])
-		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, isBinary, newColumnDetector(table, index, isBinary)); err != nil {
+		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, isBinary); err != nil {
 			return err
 		}
 		values = append(values, "(SELECT value FROM "+staging+" WHERE source_tid = copied.source_tid)")

@@ -12,9 +12,28 @@ import (
 	"slipstream/internal/seed/scan"
 )
 
-// formatGeneratedSum returns an aggregate that sums the hashes of the table's stored generated values, modulo 2^64.
-func formatGeneratedSum(table *scan.Table) string {
-	return "coalesce(sum(" + table.FormatGeneratedHash() + " + 9223372036854775808), 0) % 18446744073709551616"
+// formatHashSum returns an aggregate that sums the hashes of the text of those quoted columns, modulo 2^64.
+func formatHashSum(columns []string) string {
+	return "coalesce(sum(" + scan.FormatRowHash(columns) + " + 9223372036854775808), 0) % 18446744073709551616"
+}
+
+// sumSourceHashes returns the result of formatHashSum for the task's range.
+func sumSourceHashes(ctx context.Context, reader *scan.Reader, task rangeTask, columns []string) (uint64, error) {
+	var output strings.Builder
+	if err := reader.CopyRange(ctx, task.table.Table, task.blocks, formatHashSum(columns), false, &output); err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(strings.TrimSpace(output.String()), 10, 64)
+}
+
+// sumStoredHashes returns the result of formatHashSum for the store's table.
+func (l *loader) sumStoredHashes(
+	ctx context.Context, store *pgx.Conn, table *tableLoad, listColumns func(copyTarget) []string,
+) (sum uint64, err error) {
+	err = l.lockTable(ctx, store, table.Table, func(target copyTarget) error {
+		return target.conn.QueryRow(ctx, "SELECT "+formatHashSum(listColumns(target))+" FROM ONLY "+target.QualifiedName()).Scan(&sum)
+	})
+	return sum, err
 }
 
 // addGeneratedValues adds the source's stored generated values in the task's range to the table's sum.
@@ -22,11 +41,7 @@ func addGeneratedValues(ctx context.Context, reader *scan.Reader, task rangeTask
 	if len(task.table.GeneratedColumns) == 0 {
 		return nil
 	}
-	var output strings.Builder
-	if err := reader.CopyRange(ctx, task.table.Table, task.blocks, formatGeneratedSum(task.table.Table), false, &output); err != nil {
-		return err
-	}
-	sum, err := strconv.ParseUint(strings.TrimSpace(output.String()), 10, 64)
+	sum, err := sumSourceHashes(ctx, reader, task, task.table.GeneratedColumns)
 	task.table.generatedSum.Add(sum)
 	return err
 }
@@ -36,10 +51,8 @@ func (l *loader) checkGeneratedValues(ctx context.Context, store *pgx.Conn, tabl
 	if len(table.GeneratedColumns) == 0 {
 		return nil
 	}
-	var sum uint64
-	if err := l.lockTable(ctx, store, table.Table, func(target copyTarget) error {
-		return target.conn.QueryRow(ctx, "SELECT "+formatGeneratedSum(table.Table)+" FROM ONLY "+target.QualifiedName()).Scan(&sum)
-	}); err != nil {
+	sum, err := l.sumStoredHashes(ctx, store, table, func(copyTarget) []string { return table.GeneratedColumns })
+	if err != nil {
 		return fmt.Errorf("read the generated columns of table %s: %w", table.QualifiedName(), err)
 	}
 	if sum == table.generatedSum.Load() {

@@ -52,13 +52,12 @@ type tableLoad struct {
 	*scan.Table
 	remainingRanges atomic.Int64
 	isChanged       atomic.Bool
-	// generatedSum is the result of formatGeneratedSum on the source, for the ranges that have been copied.
+	// generatedSum is the result of formatHashSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint is set once a copied row can have a point for which scan.Reader.HasNaNPoint holds.
 	mayHaveNaNPoint, hasNaNPoint atomic.Bool
-	// convertedColumn names one of modifiedColumns that has a value which the store has converted.
-	modifiedColumns []modifiedColumn
-	convertedColumn atomic.Pointer[string]
+	// fieldSum is the total of the fieldHashers of those ranges.
+	fieldSum atomic.Uint64
 	// frozen is nil if each range commits by itself.
 	frozen *frozenWriter
 	// needsRetry is set once frozen has rolled back for a row that needs copyRange's special treatment.
@@ -189,15 +188,8 @@ func (l *loader) prepareTables(ctx context.Context, tables []tablestate.Table) (
 	}
 	defer primary.Close(store)
 
-	modifiedColumns, err := listModifiedColumns(ctx, store, loads)
-	if err != nil {
-		return nil, err
-	}
 	var totalBytes, totalWork int64
 	for _, load := range loads {
-		load.modifiedColumns = slices.DeleteFunc(modifiedColumns[load.StoreOID], func(column modifiedColumn) bool {
-			return slices.Index(load.Columns, column.Name) != column.Index // Apply has altered the table meanwhile.
-		})
 		if err := load.runUnlessChanged(func() error { return l.prepareTable(ctx, store, load.Table) }); err != nil {
 			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
@@ -260,7 +252,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 						return err
 					}
 					if task.table.remainingRanges.Add(-1) == 0 {
-						if err := l.finishCopy(ctx, store, task.table, copied); err != nil {
+						if err := l.finishCopy(ctx, reader, store, task.table, copied); err != nil {
 							return err
 						}
 					}
@@ -273,7 +265,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 }
 
 // finishCopy follows the last range of a table.
-func (l *loader) finishCopy(ctx context.Context, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
+func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
 	if table.needsRetry.Load() {
 		table.frozen.close()
 		return nil
@@ -288,15 +280,12 @@ func (l *loader) finishCopy(ctx context.Context, store *pgx.Conn, table *tableLo
 		if table.hasNaNPoint.Load() {
 			return l.refuseTable(ctx, store, table.Table, nanPointReason)
 		}
-		if column := table.convertedColumn.Load(); column != nil {
-			return l.refuseTable(ctx, store, table.Table, fmt.Sprintf(modifierReasonFormat, *column))
-		}
 		return l.checkGeneratedValues(ctx, store, table)
 	}); err != nil {
 		return err
 	}
-	copied <- table
-	return nil
+	copied <- table // Its indexes are built during the next check, whose refusal waits for them.
+	return table.runUnlessChanged(func() error { return l.checkModifiedValues(ctx, reader, store, table) })
 }
 
 // resetAbortedLoads returns the loads that have to start again, without a frozenWriter.
@@ -305,6 +294,7 @@ func resetAbortedLoads(loads []*tableLoad) (aborted []*tableLoad) {
 		if load.needsRetry.Swap(false) {
 			load.frozen, aborted = nil, append(aborted, load)
 			load.generatedSum.Store(0)
+			load.fieldSum.Store(0)
 		}
 	}
 	return aborted
@@ -413,8 +403,10 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, &modifierDetector{table: table, columns: table.modifiedColumns, isBinary: isBinary})
+	hasher := l.newFieldHasher(table, isBinary)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher)
 	if err == nil {
+		table.fieldSum.Add(hasher.sum)
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
 	return err

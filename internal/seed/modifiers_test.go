@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
@@ -24,21 +23,27 @@ func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
 			}
 		}
 	}
-	reasons["listed"], reasons["priced"] = "lacks the scale", "lacks the scale"
+	for _, table := range []string{"listed", "priced", "ranged", "multiranged", "fields", "spaced"} {
+		reasons[table] = "lacks the scale"
+	}
 	f := newFixture(t, fixture+`CREATE DOMAIN prices AS numeric(10, 2)[]; CREATE DOMAIN price AS numeric(10, 2);
 		CREATE TABLE nested_intact (id int PRIMARY KEY, lists prices[], codes char(2)[], days interval day, span interval(1));
 		INSERT INTO nested_intact VALUES (1, '{"{{1.5,NULL},{2,3}}","{}",NULL}', '{ä}', '1 day', '-1.23 s');
 		CREATE TABLE listed (id int PRIMARY KEY, net numeric(10, 2)[]); INSERT INTO listed VALUES (1, '{NULL,1.5}');
 		CREATE TABLE priced (id price PRIMARY KEY); INSERT INTO priced VALUES (1.5);
 		CREATE TYPE price_range AS RANGE (subtype = price); CREATE TABLE ranged (id int PRIMARY KEY, prices price_range); INSERT INTO ranged VALUES (1, '[1.5,)');
+		CREATE TABLE multiranged (id int PRIMARY KEY, prices price_multirange[]); INSERT INTO multiranged VALUES (1, '{"{[1.5,)}"}');
+		CREATE TABLE fields (id int PRIMARY KEY, span interval); INSERT INTO fields VALUES (1, '1 day 2 hours');
+		UPDATE pg_attribute SET atttypmod = (SELECT atttypmod FROM pg_attribute WHERE attname = 'days') WHERE attrelid = 'fields'::regclass AND attnum = 2;
+		CREATE TABLE spaced (id int PRIMARY KEY, padded varchar(5)); INSERT INTO spaced VALUES (1, 'ab   ');
+		UPDATE pg_attribute SET atttypmod = atttypmod - 2 WHERE attname = 'padded';
+		CREATE TABLE signed (id int PRIMARY KEY, extra aclitem, ratio float8); INSERT INTO signed VALUES (1, NULL, '-NaN');
 		UPDATE pg_type SET typtypmod = typtypmod + 2 WHERE typname = 'price'; UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'`, nil)
 	storeConn := f.runSeedWithUnreadableTables(t, reasons)
 	f.compareTables(t, storeConn, "binary_intact", "text_intact", "nested_intact")
-	var err error
-	if actual := pgtest.QueryValue[string](t, storeConn, "SELECT concat(min(prices::text)) FROM public.ranged"); actual != "[1.50,)" && actual != "" {
-		err = fmt.Errorf("the range is %s, expected [1.50,) or a refusal", actual)
+	if actual := pgtest.QueryValue[string](t, storeConn, "SELECT encode(float8send(ratio), 'hex') FROM public.signed"); actual != "fff8000000000000" {
+		t.Errorf("a negative NaN beside a column without a binary format has the bytes %s", actual)
 	}
-	testsupport.ExpectKnownIssue(t, "A scale that is changed in the catalog pads ranges", `1\.5000`, err)
 }
 
 func TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat(t *testing.T) {

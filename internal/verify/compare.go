@@ -245,7 +245,7 @@ func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) 
 		}
 	}
 	if len(table.GeneratedColumns) > 0 {
-		expressions = append(expressions, table.FormatGeneratedHash()+" AS ctid") // No column can have that name.
+		expressions = append(expressions, scan.FormatRowHash(table.GeneratedColumns)+" AS ctid") // No column can have that name.
 	}
 	var nextIndex atomic.Int64
 	var group errgroup.Group

@@ -17,7 +17,7 @@ type row struct {
 	// columnHashes holds hashSize bytes for each column.
 	columnHashes  []byte
 	keyHash, hash uint64
-	// generatedHash is the result of scan.Table.FormatGeneratedHash, or zero without such columns.
+	// generatedHash is the result of scan.FormatRowHash for the generated columns, or zero without such columns.
 	generatedHash uint64
 	// values can hold unchanged markers, in a row from the log.
 	values []change.Value

@@ -35,8 +35,11 @@ type Table struct {
 	ColumnTypes []uint32
 	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
 	HasBinaryFormat []bool
-	// HasInexactText is set for each of Columns that holds a box, whose input function orders the corners, or a tsquery, whose text lacks parentheses.
+	// HasInexactText is set for each of Columns that holds a box, whose input function orders the corners, a tsquery,
+	// whose text lacks parentheses, or a float, whose text lacks the sign and the payload of NaN.
 	HasInexactText []bool
+	// HasModifier is set for each of Columns whose type has a modifier, at any depth.
+	HasModifier []bool
 	// GeneratedColumns are the quoted names of the stored generated columns.
 	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
@@ -73,6 +76,7 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 // and every type that it contains has send and receive functions.
 const describeSQL = `
 SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
+    columns.has_modifier,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
@@ -83,7 +87,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         WITH RECURSIVE base(oid, depth) AS (
             SELECT a.atttypid, 0 UNION ALL SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = base.oid), depth + 1 FROM base WHERE oid <> 0)
         SELECT oid FROM base WHERE oid <> 0 ORDER BY depth DESC LIMIT 1
-    ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text
+    ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text,
+        array_agg(a.atttypmod >= 0 OR has_inner_modifier ORDER BY ordinal) AS has_modifier
     FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name, LATERAL (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
@@ -93,7 +98,10 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
                 UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
                 UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid))
         SELECT bool_and((SELECT t.typsend::oid <> 0 AND t.typreceive::oid <> 0 FROM pg_type t WHERE t.oid = contained.oid)),
-            bool_or(oid IN ('box'::regtype, 'tsquery'::regtype)) FROM contained) formats(is_binary, is_inexact)
+            bool_or(oid = ANY ('{tsquery,float4,float8}'::regtype[]::oid[])), -- A box has elements of float8.
+            bool_or((SELECT typtypmod >= 0 OR typrelid <> 0 AND (SELECT max(atttypmod) >= 0 FROM pg_attribute WHERE attrelid = typrelid) IS TRUE
+                FROM pg_type t WHERE t.oid = contained.oid))
+        FROM contained) formats(is_binary, is_inexact, has_inner_modifier)
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
@@ -110,7 +118,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat,
-			&described.HasInexactText, &described.GeneratedColumns,
+			&described.HasInexactText, &described.HasModifier, &described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.hasExpressions); err != nil {
 			return err
 		}
@@ -175,9 +183,9 @@ func (t *Table) FormatSelectList() (selectList string, isBinary bool) {
 	return strings.Join(values, ", "), isBinary
 }
 
-// FormatGeneratedHash returns an expression for a bigint hash of a row's GeneratedColumns that is the same on every server.
-func (t *Table) FormatGeneratedHash() string {
-	return `hashtextextended(ROW(` + strings.Join(t.GeneratedColumns, ", ") + `)::text COLLATE "C", 0)`
+// FormatRowHash returns an expression for a bigint hash of those quoted columns that is the same on every server.
+func FormatRowHash(columns []string) string {
+	return `hashtextextended(ROW(` + strings.Join(columns, ", ") + `)::text COLLATE "C", 0)`
 }
 
 // ColumnList returns Columns, quoted for SQL and separated by commas.

@@ -14,3 +14,27 @@ The first version missed the attributes of composite values, arrays that travel 
 **Tests.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`, `TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat`.
 
 **Cost.** A copy splits the rows of tables with such columns. That was not timed.
+
+## Replaced by a comparison of bytes
+
+The check by type missed the bounds of a range over a domain, the fields of an `interval`, the trailing spaces that a shorter `varchar` cuts, and every extension's modifier.
+
+**Fix.** A copy from the primary sums the hashes of the binary fields of each column with a modifier at any depth, and then has the store send those columns back.
+If the sums differ, both servers hash each such column's text, and a difference there refuses the table. That deleted the parsers of arrays, rows and numbers.
+
+**Why two steps.** Containers of user-defined types embed OIDs, so their bytes always differ, and a copy as text has no bytes. Only hashing text would need no second step,
+but it scans the primary twice and plans a query for each table with a `varchar(n)`, which needs temporary DDL unless a superuser owns the table.
+
+**Cost.** Three alternating seeds of 3 million rows with `numeric(10,2)` and two `varchar(n)`, on three CPUs of a busy machine with PostgreSQL 15:
+
+| Build | Seconds |
+|---|---|
+| Before | 8.8, 8.3, 8.1 |
+| Read back before the index builds | 10.7, 10.8, 11.9 |
+| Before, again | 8.6, 9.4, 6.9 |
+| Read back during the index builds (kept) | 10.1, 9.8, 7.7 |
+
+A seed from a peer skips the check.
+
+**Still open.** The primary does not convert a value that `INSERT ... SELECT` takes from a column with the same modifier. So such a value can reach another table through the log, where apply converts it.
+That needs the catalog write first, and its source table is refused with that reason.
