@@ -26,6 +26,9 @@ type queuedCommit struct {
 	summary rowset.Summary
 	history change.History
 	stream  *stream.Stream
+	// startsLog is set for the first commit after a change of log. It starts a batch, because a batch merges keys by their
+	// bytes, and the two sources write the numbers of the extension isn differently.
+	startsLog bool
 }
 
 // inbox passes commits from the dispatcher to the leader.
@@ -48,6 +51,8 @@ type dispatcher struct {
 	open map[change.StreamID]*stream.Stream
 	// commits have yet to enter the inbox.
 	commits []queuedCommit
+	// isAtLogStart is the next queuedCommit.startsLog.
+	isAtLogStart bool
 }
 
 // newDispatcher requires the mutex.
@@ -132,7 +137,7 @@ func (d *dispatcher) dispatchRecord(record *change.Record) error {
 				d.abortStream(open)
 			}
 		}
-		d.history = record.History
+		d.history, d.isAtLogStart = record.History, true
 	}
 	return nil
 }
@@ -142,6 +147,7 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, d.latest.Commit)
 	}
 	added := queuedCommit{Commit: batch.Commit{Changes: record.Changes, Position: record.Position, Time: record.CommitTime}, history: d.history}
+	added.startsLog, d.isAtLogStart = d.isAtLogStart, false
 	if record.Kind == change.KindStreamCommit {
 		if err := d.endStream(record, &added); err != nil {
 			return err

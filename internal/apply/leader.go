@@ -79,7 +79,7 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 	if !isAlone {
 		e.refreshSummary(next)
 	}
-	if isAlone || next.history != e.history || !e.batch.limits.HasRoom(&e.batch.Batch, next.summary) {
+	if isAlone || next.startsLog || !e.batch.limits.HasRoom(&e.batch.Batch, next.summary) {
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}

@@ -164,3 +164,19 @@ func TestReplayKeepsOrderOfChanges(t *testing.T) {
 		s.deliverAndExpectPublished(time.Second)
 	})
 }
+
+// The two logs can have different bytes for one key, so a batch that merged their commits could reorder that key's changes.
+func TestBatchEndsAtAChangeOfLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{})
+		s.start()
+		s.commitInserts(0, 1)
+		s.primary.records = append(s.primary.records, change.Record{Kind: change.KindReset})
+		s.commitUpdates(0, 1)
+		s.deliverAndExpectPublished(time.Second)
+		if count := s.countWrites(); count != 2 {
+			t.Errorf("the row was written %d times; expected once for each log", count)
+		}
+	})
+}

@@ -28,8 +28,9 @@ const InexactLayout Layout = 0
 type InexactRowError struct{ Table TableID }
 
 func (InexactRowError) Error() string {
-	return "the source pgoutput changes the declarations of xml values, and PostGIS points with NaN coordinates; " +
-		"use the source wal or the type text for xml, and NULL or POINT EMPTY for such a point"
+	return "the relay cannot deliver one of its values exactly: the source pgoutput changes the declarations of xml values, " +
+		"and neither source carries a PostGIS point with NaN coordinates; use --source wal or the type text for xml, " +
+		"and NULL or POINT EMPTY for such a point; for any other value, the log of a relay with the source wal has the reason"
 }
 
 // UnverifiedRowError is the result of applying a row for which the store may compute other generated values than the primary.

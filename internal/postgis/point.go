@@ -31,7 +31,7 @@ func HasAmbiguousPoint(sent []byte) bool {
 		if len(after) > 0 && after[0]&sentHasSRID != 0 {
 			coordinateOffset += 4
 		}
-		if startsWithTwoNaNs(after[min(coordinateOffset, len(after)):]) {
+		if StartsWithTwoNaNs(after[min(coordinateOffset, len(after)):]) {
 			return true
 		}
 	}
@@ -47,7 +47,7 @@ func IsSinglePoint(sent []byte) bool {
 // With includesNested, it need not be a value of its own, and other columns are likelier to resemble one.
 func HasStoredNaNPoint(stored []byte, includesNested bool) bool {
 	for before, after := range findOccurrences(stored, storedPointHeader) {
-		if startsWithTwoNaNs(after) && (includesNested || endsWithValueHeader(before, 2) || endsWithValueHeader(before, 3) || endsWithValueHeader(before, 4)) {
+		if StartsWithTwoNaNs(after) && (includesNested || endsWithValueHeader(before, 2) || endsWithValueHeader(before, 3) || endsWithValueHeader(before, 4)) {
 			return true
 		}
 	}
@@ -83,7 +83,8 @@ func findOccurrences(data []byte, pattern string) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func startsWithTwoNaNs(data []byte) bool {
+// StartsWithTwoNaNs reports whether data begins with the coordinates of a point that PostGIS receives as POINT EMPTY.
+func StartsWithTwoNaNs(data []byte) bool {
 	return len(data) >= 16 && math.IsNaN(math.Float64frombits(binary.LittleEndian.Uint64(data))) &&
 		math.IsNaN(math.Float64frombits(binary.LittleEndian.Uint64(data[8:])))
 }

@@ -39,6 +39,8 @@ type ClientConfig struct {
 	RequiredPosition change.Position
 	// LastHeartbeatPath, if set, is a file with which the subscriber's next Subscription notices a restored primary.
 	LastHeartbeatPath string
+	// OnSource, if set, receives wire.Reply.IsSourceWAL before a Subscription queues any record of that relay. It must not block.
+	OnSource func(isWAL bool)
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
 	// most position. It covers earlier tokens too. It is called whether or not Next is, and must not block.
 	OnFresh func(token uint64, position change.Position)

@@ -27,6 +27,8 @@ type RetentionHold struct {
 	Lineage change.Lineage
 	// Position is the end of the log when the hold began.
 	Position change.Position
+	// IsSourceWAL is set if the wire.Reply of every relay on History has it.
+	IsSourceWAL bool
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -88,9 +90,9 @@ func (h *RetentionHold) mergeReply(reply *wire.Reply) {
 	switch history := reply.Lineage.History; {
 	case h.History == change.History{} || history.Timeline > h.History.Timeline:
 		h.History, h.CompleteFrom, h.Peers = history, reply.CompleteFrom, reply.Peers
-		h.Lineage, h.Position = reply.Lineage, reply.Position
+		h.Lineage, h.Position, h.IsSourceWAL = reply.Lineage, reply.Position, reply.IsSourceWAL
 	case history == h.History:
-		h.CompleteFrom = min(h.CompleteFrom, reply.CompleteFrom)
+		h.CompleteFrom, h.IsSourceWAL = min(h.CompleteFrom, reply.CompleteFrom), h.IsSourceWAL && reply.IsSourceWAL
 		for _, peer := range reply.Peers {
 			if !slices.Contains(h.Peers, peer) {
 				h.Peers = append(h.Peers, peer)

@@ -227,6 +227,9 @@ func moveToFront(addresses []string, first string) []string {
 }
 
 func (s *Subscription) acceptConnection(conn *connection) {
+	if s.config.OnSource != nil {
+		s.config.OnSource(conn.reply.IsSourceWAL)
+	}
 	s.mutex.Lock()
 	if s.status.Address != "" && s.status.Address != conn.address {
 		s.status.FailoverCount++

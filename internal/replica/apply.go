@@ -75,7 +75,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 	_ = s.timelines.AdmitHistory(start.History) // The store can still be on an ancestor of the latest timeline.
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
-	relayConfig.CommitTime = start.CommitTime
+	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
 	// No later record corrects a definition that the seed has read and a failover has lost.
 	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)
@@ -106,6 +106,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 				return s.medium.WriteImages(ctx, conn, &s.counters.Changes, s.fileGuard.VerifyFiles)
 			},
 			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.watchTableStates(ctx, conn) },
+			"follow the relay's source":               func(conn *pgx.Conn) error { return s.followRelaySource(ctx, conn, engine) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },

@@ -134,7 +134,7 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 			*alwaysCopied = append(*alwaysCopied, rejected.Table)
 			return fmt.Errorf("apply starts again to copy table %d, which the failed transaction itself makes ready", rejected.Table)
 		}
-		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position)
+		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position, s.config.Schema)
 		if needsCatchUp {
 			copier.backlogs.addBacklog(queuedBacklog{
 				apply.Backlog{History: start.History, Position: start.Position, Close: func() {}}, schema.FormatSlowTableReason(start.Position, rejected.Table),

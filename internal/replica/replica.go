@@ -83,6 +83,7 @@ type node struct {
 	server         *postgres.Server
 	medium         *storefiles.Medium
 	timelines      *primary.TimelineGuard
+	relaySource    relaySource
 	// ambiguousKeys is shared by all Stores.
 	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
@@ -152,6 +153,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.followServerSettings()
+	n.config.Schema.IsSourceWAL = n.relaySource.isWAL.Load
 	n.config.Schema.RowComparer = schema.NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) })
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,

@@ -62,6 +62,7 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 		return err
 	}
 	s.hold = hold
+	s.relaySource.record(hold.IsSourceWAL)
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 
 	config := s.newSeedConfig()

@@ -21,6 +21,8 @@ type Options struct {
 	OverriddenSettings []string
 	// Snapshots, unless it is nil, is told when the store lacks the changes of an uncaptured commit.
 	Snapshots SnapshotControl
+	// IsSourceWAL, unless it is nil, reports whether the WAL decoder feeds the replica's relay.
+	IsSourceWAL func() bool
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer
 }

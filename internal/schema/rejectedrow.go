@@ -113,7 +113,7 @@ func (e *RejectedRowError) IsDuplicateKey() bool {
 //
 // Apply must be stopped. RunMaintenance must not run before the write has been repeated. A refusal waits for the table's readers.
 // With needsCatchUp, which follows ErrSlowRows, the table lacks only the commits after the store's position.
-func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position) (needsCatchUp bool, _ error) {
+func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position, options Options) (needsCatchUp bool, _ error) {
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) (err error) {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
@@ -121,6 +121,9 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 		if errors.Is(rejected, ErrSlowRows) {
 			needsCatchUp, err = session{store}.suspendSlowTable(ctx, rejected.Table, position)
 			return err
+		}
+		if errors.As(rejected, &change.InexactRowError{}) {
+			return session{store}.refuseInexactTable(ctx, rejected, options)
 		}
 		return session{store}.resolveRejectedRow(ctx, rejected)
 	})
@@ -131,9 +134,6 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 }
 
 func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {
-	if errors.As(rejected, &change.InexactRowError{}) {
-		return s.refuseTable(ctx, rejected.Table, rejected.Error())
-	}
 	if errors.Is(rejected, errRedefinedReferenceSystem) {
 		return s.discardReferenceSystemUsers(ctx)
 	}

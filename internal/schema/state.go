@@ -136,6 +136,8 @@ type tableParts struct {
 	// generationRefusal and rowCheck are the results of findGenerationRefusal.
 	generationRefusal string
 	rowCheck          *tablestate.RowCheck
+	// sourceRefusal is the result of findSourceRefusal.
+	sourceRefusal string
 	// hasInvalidName is set if the name of the table, its schema or a column has invalid bytes.
 	hasInvalidName bool
 }
@@ -150,6 +152,9 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 		return parts, err
 	}
 	parts.links = r.children[childrenKey{table.OID, description.ClassInheritance}]
+	if parts.sourceRefusal, err = r.findSourceRefusal(ctx, table, parts.columns); err != nil {
+		return parts, err
+	}
 	if parts.generationRefusal, parts.rowCheck, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
 		return parts, err
 	}
@@ -176,6 +181,8 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 		return string(errInvalidBytes)
 	case p.generationRefusal != "":
 		return p.generationRefusal
+	case p.sourceRefusal != "":
+		return p.sourceRefusal
 	}
 	if reason := findColumnFailure(p.columns); reason != "" {
 		return reason

@@ -26,14 +26,17 @@ const (
 	kindDomain     containerKind = "domain"
 	kindRange      containerKind = "range"
 	kindMultirange containerKind = "multirange"
+	// kindISN is that of a scalar type with several texts for one value.
+	kindISN containerKind = "isn"
 )
 
-// containerTypes maps the store's type OIDs to their structure. Scalar types are absent.
+// containerTypes maps the store's type OIDs to their structure. Other scalar types than those of kindISN are absent.
 type containerTypes map[uint32]containerType
 
 const containerTypesSQL = `
 SELECT oid, 'array', ARRAY[typelem] FROM pg_type WHERE typtype = 'b' AND typsend = 'array_send'::regproc
 UNION ALL SELECT oid, 'domain', ARRAY[typbasetype] FROM pg_type WHERE typtype = 'd'
+UNION ALL SELECT t.oid, 'isn', NULL FROM pg_type t JOIN pg_proc p ON p.oid = typinput WHERE typtype = 'b' AND probin ~ '(^|/)isn$'
 UNION ALL SELECT rngtypid, 'range', ARRAY[rngsubtype] FROM pg_range
 UNION ALL SELECT rngmultitypid, 'multirange', ARRAY[rngtypid] FROM pg_range
 UNION ALL SELECT t.oid, 'record', array_agg(a.atttypid ORDER BY a.attnum)

@@ -37,6 +37,7 @@ type rowHasher struct {
 	// keyIndexes are the key's columns, or all columns of a keyless table.
 	keyIndexes  []int
 	isContainer []bool
+	isISN       []bool
 
 	row              row
 	scratch, keyData []byte
@@ -50,6 +51,7 @@ func newRowHasher(table *scan.Table, types containerTypes) *rowHasher {
 		}
 		_, isContainer := types[table.ColumnTypes[index]]
 		hasher.isContainer = append(hasher.isContainer, isContainer && table.HasBinaryFormat[index])
+		hasher.isISN = append(hasher.isISN, types.isISN(table.ColumnTypes[index]))
 	}
 	return hasher
 }
@@ -76,6 +78,8 @@ func (h *rowHasher) hashTuple(tuple change.Tuple, previousHashes []byte) (_ *row
 			h.scratch = append(h.scratch[:0], value...)
 			value = h.scratch
 			h.types.normalize(h.table.ColumnTypes[index], value.Data())
+		} else if h.isISN[index] && !value.IsNull() {
+			value = normalizeISN(value.Data())
 		}
 		binary.LittleEndian.PutUint64(columnHash, xxh3.Hash(value))
 	}

@@ -35,7 +35,7 @@ func TestNoRowChangeIsLostInDecoding(t *testing.T) {
 		mayCopy("delete_before_key", "", create+"DELETE FROM loaded WHERE id % 10 = 0;"+addKey),
 		mayCopy("delete_in_savepoint", create, `BEGIN; TRUNCATE loaded; INSERT INTO loaded VALUES (1), (1), (2);
 			SAVEPOINT s; DELETE FROM loaded WHERE ctid = '(0,2)'; RELEASE s; ALTER TABLE loaded REPLICA IDENTITY FULL; COMMIT`),
-		mayCopy("insert_with_unsupported_type", "", create+"ALTER TABLE loaded ADD path jsonpath; INSERT INTO loaded VALUES (0); ALTER TABLE loaded DROP path;"+addKey),
+		mayCopy("insert_with_unsupported_type", "", create+"ALTER TABLE loaded ADD item aclitem; INSERT INTO loaded VALUES (0); ALTER TABLE loaded DROP item;"+addKey),
 		mayCopy("tablespace", deleteFirst, "VACUUM loaded", "CREATE TABLESPACE first LOCATION ''",
 			"ALTER TABLE loaded SET TABLESPACE first; INSERT INTO loaded VALUES (0);"+addKey),
 		mayCopy("tablespace_and_back", deleteFirst, "VACUUM loaded", "CREATE TABLESPACE second LOCATION ''",

@@ -118,16 +118,13 @@ func TestValues(t *testing.T) {
 	))
 }
 
-// The WAL decoder cannot convert these types. aclitem has no binary format and travels as text.
+// The WAL decoder cannot convert aclitem, which has no binary format and travels as text.
 func TestTypesThatNeedPgoutput(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `
 		CREATE TABLE keyed (id int PRIMARY KEY, privilege aclitem, query jsonpath DEFAULT '$.a[*] ? (@ > 1)');
 		CREATE TABLE keyless (LIKE keyed INCLUDING DEFAULTS); ALTER TABLE keyless REPLICA IDENTITY FULL;
 		INSERT INTO keyed VALUES (0, 'pg_monitor=w/pg_monitor')`})
-	if status := c.GetRelayStatus(t, 0); status.Source != "pgoutput" || status.SourceReason == "" {
-		t.Errorf("source auto picked %q for the reason %q, expected pgoutput", status.Source, status.SourceReason)
-	}
 	for _, table := range []string{"keyed", "keyless"} {
 		c.ExecPrimary(t, "INSERT INTO "+table+" VALUES (1, 'postgres=r/postgres'), (2, NULL), (3, '=r*/postgres')")
 		c.WaitUntilCaughtUp(t)

@@ -24,9 +24,13 @@ func requirePostGIS(t *testing.T) {
 
 func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	t.Parallel()
-	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
 	requirePostGIS(t)
-	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, Fixture: `
+	clustertest.ForEachSource(t, checkPointsAreExactOrRefused)
+}
+
+func checkPointsAreExactOrRefused(t *testing.T, source string) {
+	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
+	c := clustertest.Start(t, clustertest.Options{Source: source, AllowsRepairs: true, Fixture: `
 		CREATE EXTENSION postgis; CREATE DOMAIN position_domain AS geometry; CREATE TYPE route AS (id int, stops position_domain[]);
 		CREATE TABLE sensor (id int PRIMARY KEY, region int, latitude float8, longitude float8, location geometry, note text)`})
 	primary := c.ConnectPrimary(t)

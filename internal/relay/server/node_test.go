@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/relay"
+	"slipstream/internal/source"
+	"slipstream/internal/source/wal"
 	"slipstream/internal/testsupport"
 )
 
@@ -222,27 +225,54 @@ func TestSourceChoiceIsKeptUntilAnotherIsNamed(t *testing.T) {
 	f.checkItems(subscriber, 0)
 }
 
-func TestUndecodableValueStopsTheWALSourceAndAutoFallsBack(t *testing.T) {
+func TestUndecodableValueKeepsTheSourceAndTheLog(t *testing.T) {
 	t.Parallel()
 	pgtest.RequireWALDecoder(t)
-	f := newPrimaryFixture(t, SourceWAL)
-	subscriber := f.subscribe()
-	f.exec("CREATE TABLE paths (id int PRIMARY KEY, path jsonpath)")
-	f.exec("INSERT INTO paths VALUES (1, '$.a')")
-	f.waitForStatus("the relay names the way on", func(status admin.RelayStatus) bool { return strings.Contains(status.Reason, "source pgoutput") })
-
-	for _, isFirstStart := range []bool{false, true} {
-		f.stop()
+	f := newPrimaryFixture(t, SourceAuto)
+	f.exec("CREATE TABLE access (id int PRIMARY KEY, permission aclitem)")
+	for id, isFirstStart := range []bool{false, true} {
 		if isFirstStart {
+			f.stop()
 			testsupport.RequireNoError(t, os.RemoveAll(f.config.DataDirectory))
+			f.start()
 		}
-		f.config.Source = SourceAuto
-		f.start()
-		f.waitForStatus("the relay uses pgoutput and says why", func(status admin.RelayStatus) bool {
-			return status.State == admin.RelayStreaming && status.Source == SourcePgoutput && strings.Contains(status.SourceReason, "jsonpath")
-		})
+		before := f.waitForStatus("the relay streams", func(status admin.RelayStatus) bool { return status.State == admin.RelayStreaming })
+		f.exec(fmt.Sprintf("INSERT INTO access VALUES (%d, '=r/postgres')", id))
+		end := pgtest.QueryValue[string](t, f.primary.Open(t), "SELECT pg_current_wal_insert_lsn()::text")
+		position, err := change.ParsePosition(end)
+		testsupport.RequireNoError(t, err)
+		after := f.waitForStatus("the log has the row", func(status admin.RelayStatus) bool { return status.DurableLSN >= position })
+		if after.Source != SourceWAL || after.CompleteFromLSN != before.CompleteFromLSN {
+			t.Errorf("the relay has source %s and a log from %s, expected wal and %s", after.Source, after.CompleteFromLSN, before.CompleteFromLSN)
+		}
 	}
-	subscriber.requireFinalError(change.ErrGap)
+}
+
+// failingSource fails each Run with err.
+type failingSource struct {
+	source.Source
+	err error
+}
+
+func (s failingSource) Run(context.Context, change.History, change.Position, source.Sink) error {
+	return s.err
+}
+
+func TestRepeatedDecodingErrorIsAGapAndKeepsTheSource(t *testing.T) {
+	t.Parallel()
+	origin, err := newPrimaryOrigin(Config{PrimaryDSN: pgtest.FormatDSN(pgtest.FindFreePort(t)), Source: SourceAuto, Logger: newTestLogger(t)}, t.TempDir())
+	testsupport.RequireNoError(t, err)
+	origin.identity.Source = SourceWAL
+	for attempt, position := range []int{1, 1, 2, 2, 2} {
+		origin.source = failingSource{err: fmt.Errorf("%w at %d", wal.ErrUndecodable, position)}
+		err = origin.Run(t.Context(), change.History{}, 0, nil)
+		if isGap := errors.Is(err, change.ErrGap); isGap != (attempt == 4) {
+			t.Fatalf("attempt %d returned %v, expected a gap only after three equal errors", attempt, err)
+		}
+	}
+	if !strings.Contains(err.Error(), "--source pgoutput") || origin.getIdentity().Source != SourceWAL {
+		t.Errorf("the error is %v and the source %s, expected the advice and wal", err, origin.getIdentity().Source)
+	}
 }
 
 func TestFirstStartOnAnUnsuitablePrimaryNamesTheProblem(t *testing.T) {

@@ -34,6 +34,8 @@ const (
 	heartbeatTimeout = 3 * time.Second
 	pollInterval     = time.Second
 	pollTimeout      = 10 * time.Second
+	// maxDecodeAttempts lets the relay read WAL again that was damaged on its way.
+	maxDecodeAttempts = 3
 )
 
 // primaryOrigin reads the primary through one slot.
@@ -42,8 +44,9 @@ type primaryOrigin struct {
 	directory string
 	// source is replaced only while no log is open, so Confirm needs no lock.
 	source source.Source
-	// fallbackReason makes the next Initialize switch to pgoutput.
-	fallbackReason string
+	// undecodableReason is the last wal.ErrUndecodable, and undecodableCount the number of times that it has occurred.
+	undecodableReason string
+	undecodableCount  int
 	// isChecked is set once preflight and set-up have run in this process.
 	isChecked  bool
 	capture    *captureMonitor
@@ -184,12 +187,6 @@ func (o *primaryOrigin) openSource() error {
 
 // Initialize checks the set-up, as the primary may be a different one by now.
 func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {
-	if o.fallbackReason != "" {
-		if err := o.changeSource(SourcePgoutput, o.fallbackReason); err != nil {
-			return change.History{}, 0, err
-		}
-		o.fallbackReason = ""
-	}
 	if err := errors.Join(o.capture.repair(ctx), o.forgetWatermark(), datadir.RestoreJSON(filepath.Join(o.directory, identityFileName), o.identity)); err != nil {
 		return change.History{}, 0, err
 	}
@@ -200,7 +197,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 	return o.source.Initialize(ctx)
 }
 
-// Run implements source.Source. With SourceAuto, WAL that cannot be decoded is a gap, after which pgoutput takes over.
+// Run implements source.Source. WAL that repeatedly cannot be decoded is a gap. The relay keeps its source all the same.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	defer o.catalogs.secretsSession.Close()
 	defer o.catalogs.roles.forgetSnapshot()
@@ -209,11 +206,13 @@ func (o *primaryOrigin) Run(ctx context.Context, history change.History, after c
 	if !errors.Is(err, wal.ErrUndecodable) {
 		return o.excludeFormerHost(err)
 	}
-	if o.config.Source != SourceAuto {
-		return fmt.Errorf("%w; restart the relay with source %s, after which replicas seed again", err, SourcePgoutput)
+	if err.Error() != o.undecodableReason {
+		o.undecodableReason, o.undecodableCount = err.Error(), 0
 	}
-	o.fallbackReason = "the WAL decoder stopped: " + err.Error()
-	return fmt.Errorf("%w: %w", change.ErrGap, err)
+	if o.undecodableCount++; o.undecodableCount < maxDecodeAttempts {
+		return err
+	}
+	return fmt.Errorf("%w: %w; if that recurs, restart the relay with --source %s", change.ErrGap, err, SourcePgoutput)
 }
 
 // Confirm implements source.Source.

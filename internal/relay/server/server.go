@@ -153,6 +153,7 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 	}
 	status := client.feed.log.GetStatus()
 	reply.AcceptsDeferrable = true
+	reply.IsSourceWAL = client.feed.marksRoleChanges || s.upstream != nil && s.upstream.isSourceWAL.Load()
 	reply.CompleteFrom, reply.Position = status.Start.Position, status.Published.Position
 	return reply, nil
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"slipstream/internal/admin"
@@ -21,6 +22,8 @@ const sourceUpstream = "upstream"
 // upstreamOrigin follows other relays. It has no slot and never connects to the primary.
 type upstreamOrigin struct {
 	config relay.ClientConfig
+	// isSourceWAL is that of the latest wire.Reply.
+	isSourceWAL atomic.Bool
 
 	mutex        sync.Mutex
 	subscription *relay.Subscription // nil between two Runs
@@ -42,7 +45,7 @@ func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
 	o := &upstreamOrigin{}
 	o.config = relay.ClientConfig{
 		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger, IsRelay: true,
-		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof,
+		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof, OnSource: o.isSourceWAL.Store,
 		LastHeartbeatPath: filepath.Join(config.DataDirectory, relay.LastHeartbeatFileName),
 	}
 	return o
@@ -83,6 +86,7 @@ func (o *upstreamOrigin) readLineage(ctx context.Context) (change.Lineage, error
 		return change.Lineage{}, err
 	}
 	hold.Close()
+	o.isSourceWAL.Store(hold.IsSourceWAL)
 	return hold.Lineage, nil
 }
 

@@ -95,6 +95,8 @@ type Reply struct {
 	AcceptsDeferrable bool `json:"accepts_deferrable,omitempty"`
 	// MarksRoleChanges is set if the relay's own source marks the commits that change roles. Otherwise only a heartbeat proves that those have arrived.
 	MarksRoleChanges bool `json:"marks_role_changes,omitempty"`
+	// IsSourceWAL is set if the WAL decoder feeds the relay, directly or through the relays that it follows.
+	IsSourceWAL bool `json:"source_is_wal,omitempty"`
 }
 
 // RefusalCode classifies a Refusal by what the client does next.

@@ -77,6 +77,8 @@ type decoder struct {
 	delayingCount int
 	monitor       catalogMonitor
 	logsLoads     bool
+	// reportInexactRow, unless it is nil, receives the reason of each row with change.InexactLayout.
+	reportInexactRow func(error)
 
 	// The remaining fields are reused by each record.
 	heap       xlog.Heap

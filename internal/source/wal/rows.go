@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -138,7 +139,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		}
 		return nil
 	case heap.IsSpeculative:
-		t.checkError(record, d.convertRow(t.pushSpeculativeInsert(heap.Locator, record.XID), t, table, heap.New[0].Tuple))
+		t.checkError(record, d.convertPublishedRow(t.pushSpeculativeInsert(heap.Locator, record.XID), t, table, heap.New[0].Tuple))
 		return nil
 	}
 	for index := range max(len(heap.New), 1) {
@@ -146,7 +147,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		if index < len(heap.New) {
 			tuple = heap.New[index].Tuple
 		}
-		if !t.checkError(record, d.convertRow(&d.row, t, table, tuple)) {
+		if !t.checkError(record, d.convertPublishedRow(&d.row, t, table, tuple)) {
 			return nil
 		}
 		if t.toast.IsLarge() && !heap.HasSuccessor && index+1 >= len(heap.New) {
@@ -163,6 +164,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 }
 
 // convertRow sets row to the change that d.heap makes with the new tuple, reusing row's buffers.
+// After a *datum.ValueError, row is complete apart from such values.
 func (d *decoder) convertRow(row *change.Change, t *transaction, table *catalog.Table, tuple xlog.Tuple) (err error) {
 	row.Table, row.Layout, row.Old, row.New = table.ID, table.Layout, datum.Recycle(row.Old), datum.Recycle(row.New)
 	switch d.heap.Operation {
@@ -175,12 +177,32 @@ func (d *decoder) convertRow(row *change.Change, t *transaction, table *catalog.
 	default:
 		row.Op = change.OpDelete
 	}
-	if err == nil && (len(d.heap.Old) > 0 || row.Op == change.OpDelete) {
+	if (err == nil || isValueError(err)) && (len(d.heap.Old) > 0 || row.Op == change.OpDelete) {
 		// The server logs the out-of-line values of a replica identity inline.
-		row.Old, err = d.converter.AppendRow(row.Old, table.Columns, d.heap.Old, nil)
+		var oldErr error
+		row.Old, oldErr = d.converter.AppendRow(row.Old, table.Columns, d.heap.Old, nil)
+		err = cmp.Or(oldErr, err)
 	}
 	if err != nil {
 		return fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	return nil
+}
+
+func isValueError(err error) bool {
+	_, isFound := errors.AsType[*datum.ValueError](err)
+	return isFound
+}
+
+// convertPublishedRow is convertRow, except that a value which cannot be converted costs only its table:
+// replicas refuse the table at such a row.
+func (d *decoder) convertPublishedRow(row *change.Change, t *transaction, table *catalog.Table, tuple xlog.Tuple) error {
+	err := d.convertRow(row, t, table, tuple)
+	if err == nil || table.Role != catalog.RoleReplicated || !isValueError(err) {
+		return err
+	}
+	if row.Layout = change.InexactLayout; d.reportInexactRow != nil {
+		d.reportInexactRow(err)
 	}
 	return nil
 }

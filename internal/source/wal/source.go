@@ -22,13 +22,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/xlog"
 )
 
 // ErrUndecodable is wrapped by the error for WAL that the decoder cannot interpret, such as a
-// committed value of an unsupported type. Run fails in the same way until Initialize is called.
+// record of an unknown format. Run fails in the same way until Initialize is called.
 var ErrUndecodable = errors.New("cannot decode the WAL")
 
 const (
@@ -115,6 +116,10 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		return err
 	}
 	d.monitor.report, d.logsLoads = s.config.ReportUncaptured, s.config.LogsLoads
+	var inexactRows errorlog.Limiter
+	d.reportInexactRow = func(err error) {
+		inexactRows.Warn(s.config.Logger, "the WAL decoder cannot convert a value, so replicas refuse its table", err)
+	}
 	checkpoints := newCheckpointer(s, live.lineage.History, from, retained.start, resumable)
 	_, checkpoints.awaitsLaterCommit = sink.(source.LogSink)
 	live.slot = s.config.SlotName

@@ -13,7 +13,7 @@ import (
 )
 
 // CheckSupport returns nil if the WAL decoder can replicate the database of dsn, and otherwise the
-// reason why it cannot. It changes nothing on the primary.
+// reason why it cannot. It changes nothing on the primary. The columns' types do not count: see package typecheck.
 func CheckSupport(ctx context.Context, dsn string) error {
 	conn, err := primary.Connect(ctx, dsn)
 	if err != nil {
@@ -28,14 +28,8 @@ func CheckSupport(ctx context.Context, dsn string) error {
 		return fmt.Errorf("the WAL decoder needs a physical replication connection, which pg_hba.conf must allow: %w", err)
 	}
 	primary.Close(replication)
-	loaded, _, err := catalog.Load(ctx, conn)
-	if err != nil {
-		return err
-	}
-	if err := loaded.CheckTypes(); err != nil {
-		return fmt.Errorf("the WAL decoder cannot convert %w", err)
-	}
-	return nil
+	_, _, err = catalog.Load(ctx, conn)
+	return err
 }
 
 // readFormat returns the server's WAL format, or an error if the decoder does not support it.

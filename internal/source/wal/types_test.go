@@ -1,12 +1,13 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/change"
+	"slipstream/internal/testsupport"
 )
 
 const userTypesSQL = `
@@ -126,6 +127,9 @@ var typeSamples = []typeSample{
 	{"hstore", []string{"", `a=>1, "bb"=>NULL, ""=>"é"`}},
 	{"citext", []string{"MiXed"}},
 	{"ltree", []string{"", "a.sixsix.seven77.b"}},
+	{"lquery", []string{"*", "a.*{2}.!b@|seven77%*|eight888.*{,3}.*{1,}.c{2,4}.d{,}.e{0}.*{0,0}"}},
+	{"ltxtquery", []string{"a", "!a@ & (bb* | c%@*) & !(d | e & f) | !!g | (h | i)"}},
+	{"jsonpath", []string{"$", `strict $.a[*]."é\n".**{2 to last} ? (@ > -1.50 && @ like_regex "^a" flag "iq").size() + $x`, "='$' || repeat('.abc', 3000)"}},
 	{"cube", []string{"(1,2,3)", "(1,2),(3,4)"}},
 }
 
@@ -138,8 +142,32 @@ func (s typeSample) getExpression(index int) string {
 	return fmt.Sprintf("$literal$%s$literal$::%s", literal, s.name)
 }
 
-// Each value is checked as a column at odd offsets, as an array element, as a field of a composite
+// writeSamples inserts, updates and deletes each value as a column at odd offsets, as an array element, as a field of a composite
 // and as the default of a column that is added later.
+func (f *fixture) writeSamples(samples []typeSample) (changeCount int) {
+	f.t.Helper()
+	for number, sample := range samples {
+		table := fmt.Sprint("sample_", number)
+		f.exec(fmt.Sprintf(`CREATE TYPE %[1]s_row AS (pad bool, value %[2]s);
+			CREATE TABLE %[1]s (pad bool, value %[2]s, second_pad bool, elements %[2]s[], field %[1]s_row, last int2);
+			ALTER TABLE %[1]s REPLICA IDENTITY FULL; CALL publish('%[1]s')`, table, sample.name))
+		for index := range sample.literals {
+			elements := "ARRAY[v, NULL, v]::" + sample.name + "[]"
+			if strings.HasSuffix(sample.name, "2vector") || sample.name == "oidvector" {
+				elements = `'{"1 2",NULL}'`
+			}
+			f.exec(fmt.Sprintf("INSERT INTO %s SELECT true, v, false, %s, ROW(true, v)::%[1]s_row, 7 FROM (SELECT %[3]s AS v OFFSET 0) s",
+				table, elements, sample.getExpression(index)))
+		}
+		if !strings.HasPrefix(sample.literals[0], "=") {
+			f.exec(fmt.Sprintf("ALTER TABLE %s ADD added %s DEFAULT %s", table, sample.name, sample.getExpression(0)))
+		}
+		f.exec("UPDATE "+table+" SET last = 8", "DELETE FROM "+table)
+		changeCount += 3 * len(sample.literals)
+	}
+	return changeCount
+}
+
 func TestValuesEqualPgoutput(t *testing.T) {
 	t.Parallel()
 	for _, encoding := range []string{"UTF8", "LATIN1"} {
@@ -148,29 +176,10 @@ func TestValuesEqualPgoutput(t *testing.T) {
 			f := newFixture(t, nil, "--encoding="+encoding, "--locale=C")
 			f.exec("SET client_encoding = 'UTF8'", userTypesSQL)
 			f.startBoth()
-			rowCount := 0
-			for number, sample := range typeSamples {
-				table := fmt.Sprint("sample_", number)
-				f.exec(fmt.Sprintf(`CREATE TYPE %[1]s_row AS (pad bool, value %[2]s);
-					CREATE TABLE %[1]s (pad bool, value %[2]s, second_pad bool, elements %[2]s[], field %[1]s_row, last int2);
-					ALTER TABLE %[1]s REPLICA IDENTITY FULL; CALL publish('%[1]s')`, table, sample.name))
-				for index := range sample.literals {
-					elements := "ARRAY[v, NULL, v]::" + sample.name + "[]"
-					if strings.HasSuffix(sample.name, "2vector") || sample.name == "oidvector" {
-						elements = `'{"1 2",NULL}'`
-					}
-					f.exec(fmt.Sprintf("INSERT INTO %s SELECT true, v, false, %s, ROW(true, v)::%[1]s_row, 7 FROM (SELECT %[3]s AS v OFFSET 0) s",
-						table, elements, sample.getExpression(index)))
-				}
-				if !strings.HasPrefix(sample.literals[0], "=") {
-					f.exec(fmt.Sprintf("ALTER TABLE %s ADD added %s DEFAULT %s", table, sample.name, sample.getExpression(0)))
-				}
-				f.exec("UPDATE "+table+" SET last = 8", "DELETE FROM "+table)
-				rowCount += len(sample.literals)
-			}
+			changeCount := f.writeSamples(typeSamples)
 			f.exec(`CREATE TABLE shapes (value int8[]); CALL publish('shapes');
 				INSERT INTO shapes VALUES ('{}'), ('[-2:-1][5:7]={{1,2,3},{4,NULL,6}}'), (array_fill(1, ARRAY[2,2,2,2,2,2])), (array_fill(NULL::int8, ARRAY[70000]))`)
-			f.expectChanges(3*rowCount + 4)
+			f.expectChanges(changeCount + 4)
 			if err := CheckSupport(t.Context(), f.dsn); err != nil {
 				t.Fatal(err)
 			}
@@ -232,32 +241,32 @@ func TestMissingValuesFromSnapshot(t *testing.T) {
 	f.expectChanges(7)
 }
 
-func TestUnsupportedTypeStopsOnlyAtACommittedValue(t *testing.T) {
+func TestValueWithoutConversionMarksOnlyItsRow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	f.exec("CREATE TABLE unpublished (query jsonpath); CREATE TABLE filters (id int); CALL publish('filters')")
-	if err := CheckSupport(t.Context(), f.dsn); err != nil {
-		t.Fatal(err)
+	f.exec(`CREATE EXTENSION isn; CREATE TABLE grants (id int PRIMARY KEY, permission aclitem, books isbn[], note text); CALL publish('grants');
+		CREATE TABLE unpublished (id int); ALTER TABLE unpublished ADD books isbn[] DEFAULT '{978-0-393-04002-9}'`)
+	testsupport.RequireNoError(t, CheckSupport(t.Context(), f.dsn))
+	f.startDecoder()
+	f.exec("INSERT INTO grants VALUES (1, NULL, NULL, 'a'), (2, 'postgres=r/postgres', NULL, 'b'), (3, NULL, '{978-0-393-04002-9}', 'c')",
+		"INSERT INTO grants VALUES (4, 'postgres=r/postgres', NULL, 'd') ON CONFLICT DO NOTHING",
+		"ALTER TABLE grants REPLICA IDENTITY FULL", "UPDATE grants SET permission = NULL WHERE id = 2", "INSERT INTO grants (id, note) VALUES (5, 'e')")
+	var actual []string
+	for _, row := range f.listChanges() {
+		values, err := row.New.Split(nil)
+		testsupport.RequireNoError(t, err)
+		actual = append(actual, fmt.Sprintf("%d %s %t", values[0].Data()[3], values[3].Data(), row.Layout == change.InexactLayout))
 	}
-	f.startBoth()
-	f.exec("ALTER TABLE filters ADD queries jsonpath[]", "INSERT INTO unpublished VALUES ('$.a')", "INSERT INTO filters VALUES (1, NULL)",
-		"BEGIN; INSERT INTO filters VALUES (2, '{$.a}'); ROLLBACK",
-		"BEGIN; SAVEPOINT s; INSERT INTO filters VALUES (3, '{$.a}'), (4, NULL); ROLLBACK TO s; INSERT INTO filters VALUES (5, NULL); COMMIT")
-	f.expectChanges(2)
-	const reason = `table "public"."filters": column "queries": unsupported type jsonpath`
-	if err := CheckSupport(t.Context(), f.dsn); err == nil || !strings.Contains(err.Error(), reason) {
-		t.Fatalf("CheckSupport returned %v, expected %s", err, reason)
+	if expected := []string{"1 a false", "2 b true", "3 c true", "4 d true", "2 b true", "5 e false"}; !slices.Equal(actual, expected) {
+		t.Errorf("the rows' ids, notes and marks are %q, expected %q", actual, expected)
 	}
+}
 
-	position := f.decoder.getPosition()
-	pgtest.Exec(t, f.conn, "BEGIN; INSERT INTO filters VALUES (6, NULL), (7, '{$.a}'); SAVEPOINT s; INSERT INTO filters VALUES (8, NULL); ROLLBACK TO s; COMMIT")
-	for range 2 {
-		if err := f.decoder.waitForError(); !errors.Is(err, ErrUndecodable) || !strings.Contains(err.Error(), reason) {
-			t.Fatalf("Run returned %v, expected ErrUndecodable with %s", err, reason)
-		}
-		f.decoder.begin()
+// listChanges returns all that the decoder has delivered, after it has caught up.
+func (f *fixture) listChanges() (changes []change.Change) {
+	f.t.Helper()
+	for _, commit := range f.catchUp() {
+		changes = append(changes, commit.Changes...)
 	}
-	if actual := f.decoder.getPosition(); actual != position {
-		t.Fatalf("a commit at %s was delivered after %s", actual, position)
-	}
+	return changes
 }

@@ -126,28 +126,6 @@ func (c *Catalog) FindTableByOID(top, oid uint32) (*Table, error) {
 	return v.buildTable(class)
 }
 
-// CheckTypes returns an error that names a column whose values cannot be converted. It examines
-// the published tables, or every permanent user table if the publication does not exist yet.
-func (c *Catalog) CheckTypes() error {
-	v := c.getView(0)
-	hasPublication := c.HasPublication()
-	for class := range v.findAllRows(classOID) {
-		oid := c.getOID(class, classOID)
-		isCandidate := oid >= change.FirstUserOID && c.getChar(class, classKind) == 'r' && c.getChar(class, classPersistence) == 'p'
-		if !isCandidate || hasPublication && !v.isPublished(class) {
-			continue
-		}
-		table, err := v.describeTable(class)
-		if err != nil {
-			return err
-		}
-		if err := datum.CheckColumns(table.Columns); err != nil {
-			return fmt.Errorf("table %s: %w", table.Name, err)
-		}
-	}
-	return nil
-}
-
 // HasPublication reports whether the publication exists among the committed rows.
 func (c *Catalog) HasPublication() bool { return c.getView(0).hasPublication() }
 

@@ -2,6 +2,8 @@ package datum
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 
 	"slipstream/internal/change"
 )
@@ -56,28 +58,23 @@ var builtinTypes = map[uint32]*Type{
 	3614: newVariable(convertTSVector),
 	3615: newVariable(convertTSQuery),
 	3802: newVariable(convertJSONB),
+	4072: newVariable(convertJSONPath),
 }
 
-// contribTypes maps the name of a base type of PostgreSQL's contrib extensions to its conversion.
-// Only a superuser or a trusted extension can create a base type.
-var contribTypes = map[string]*Type{
-	"citext": verbatim,
-	"cube":   newVariable(convertCube),
-	"hstore": newVariable(convertHstore),
-	"ltree":  newVariable(convertLtree),
-}
-
-// NewBase returns the conversion of a base type that is not an array.
+// NewBase returns the conversion of a base type that has a send function and is not an array.
 func NewBase(storage Storage, name string, oid uint32) *Type {
 	known := builtinTypes[oid]
 	if oid >= change.FirstUserOID {
-		known = contribTypes[name]
+		known = extensionTypes[name].sent
 	}
 	if known == nil || known.Length != storage.Length {
 		return NewUnsupported(storage, name, oid)
 	}
 	return &Type{Storage: storage, convert: known.convert, shortcut: known.shortcut}
 }
+
+// ListBuiltinTypes returns the OIDs of the built-in base types that have a conversion, other than arrays.
+func ListBuiltinTypes() []uint32 { return slices.Sorted(maps.Keys(builtinTypes)) }
 
 type conversion = func(output, payload []byte) ([]byte, error)
 

@@ -2,6 +2,7 @@ package datum
 
 import (
 	"fmt"
+	"slices"
 
 	"slipstream/internal/source/wal/xlog"
 )
@@ -65,6 +66,7 @@ func ReadOnlyElement(payload []byte, element Storage) ([]byte, error) {
 
 // NewArray returns the conversion of an array type.
 func NewArray(storage Storage, element *Type) *Type {
+	element = element.getNested()
 	return &Type{Storage: storage, unsupported: element.unsupported, convert: func(output, payload []byte) ([]byte, error) {
 		parsed, err := parseArray(payload)
 		if err != nil {
@@ -94,8 +96,10 @@ func NewComposite(storage Storage, columns []Column) *Type {
 	// tupleStart is the size of the type modifier, the type OID and the unused tuple address.
 	const tupleStart = 14
 	var fieldCount uint32
-	for _, column := range columns {
+	columns = slices.Clone(columns)
+	for index, column := range columns {
 		if !column.IsOmitted {
+			columns[index].Type = column.Type.getNested()
 			fieldCount++
 		}
 	}
@@ -107,6 +111,7 @@ func NewComposite(storage Storage, columns []Column) *Type {
 
 // NewRange returns the conversion of a range type: its OID, the finite bounds and a flag byte.
 func NewRange(storage Storage, subtype *Type) *Type {
+	subtype = subtype.getNested()
 	return &Type{Storage: storage, unsupported: subtype.unsupported, convert: func(output, payload []byte) ([]byte, error) {
 		if len(payload) < 5 {
 			return nil, newFormatError("range", payload)
@@ -135,6 +140,7 @@ func appendRange(output []byte, subtype *Type, flags byte, bounds []byte) ([]byt
 // the offset of each range's bounds from the second on, each range's flag byte, and the bounds.
 func NewMultirange(storage Storage, subtype *Type) *Type {
 	const headerSize, itemIsOffset = 8, 1 << 31
+	subtype = subtype.getNested()
 	return &Type{Storage: storage, unsupported: subtype.unsupported, convert: func(output, payload []byte) ([]byte, error) {
 		if len(payload) < headerSize {
 			return nil, newFormatError("multirange", payload)

@@ -37,12 +37,11 @@ func convertHstore(output, payload []byte) ([]byte, error) {
 	return output, nil
 }
 
-// convertLtree converts a label count and 8-byte aligned labels to a version byte and text.
-func convertLtree(output, payload []byte) ([]byte, error) {
+// formatLtree writes the text of a label count and 8-byte aligned labels.
+func formatLtree(output, payload []byte) ([]byte, error) {
 	if len(payload) < 4 {
 		return nil, newFormatError("ltree", payload)
 	}
-	output = append(output, 1)
 	offset := 4
 	for index := range native.Uint16(payload) {
 		if offset+2 > len(payload) {

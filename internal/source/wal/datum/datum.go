@@ -1,5 +1,5 @@
-// Package datum converts PostgreSQL's on-disk values to the binary format of their types' send
-// functions, without encoding conversion. Its output is byte for byte what pgoutput sends.
+// Package datum converts PostgreSQL's on-disk values to the binary format of their types' send functions, or to text for a type without one,
+// without encoding conversion. Its output is byte for byte what pgoutput sends, except where a conversion's comment says otherwise.
 package datum
 
 import (
@@ -15,6 +15,8 @@ var (
 	ErrMalformed = errors.New("malformed value")
 	// ErrUnsupportedType is wrapped by the error for a value whose type has no conversion.
 	ErrUnsupportedType = errors.New("unsupported type")
+	// ErrInexact is wrapped by the error for a value that its type's receive function would change.
+	ErrInexact = errors.New("inexact value")
 )
 
 var (
@@ -156,6 +158,8 @@ type Type struct {
 	shortcut shortcut
 	// unsupported is the reason why this type, or a type that it contains, cannot be converted.
 	unsupported error
+	// nestingErr is set for a type that is converted to text, which no container's send format can hold.
+	nestingErr error
 }
 
 type shortcut uint8
@@ -169,8 +173,19 @@ const (
 
 // NewUnsupported returns a type whose values cannot be converted. NULL is still valid.
 func NewUnsupported(storage Storage, name string, oid uint32) *Type {
-	err := fmt.Errorf("%w %s (OID %d)", ErrUnsupportedType, name, oid)
+	return newFailing(storage, fmt.Errorf("%w %s (OID %d)", ErrUnsupportedType, name, oid))
+}
+
+func newFailing(storage Storage, err error) *Type {
 	return &Type{Storage: storage, unsupported: err, convert: func(_, _ []byte) ([]byte, error) { return nil, err }}
+}
+
+// getNested returns the type that converts t's values inside a container.
+func (t *Type) getNested() *Type {
+	if t.nestingErr == nil {
+		return t
+	}
+	return newFailing(t.Storage, t.nestingErr)
 }
 
 // CheckSupport returns an error that wraps ErrUnsupportedType if some value cannot be converted.

@@ -20,8 +20,12 @@ func listTypes() []*Type {
 	for _, oid := range slices.Sorted(maps.Keys(builtinTypes)) {
 		types = append(types, NewBase(Storage{Length: builtinTypes[oid].Length, Alignment: 4}, "", oid))
 	}
-	for _, name := range slices.Sorted(maps.Keys(contribTypes)) {
-		types = append(types, NewBase(varlenaStorage, name, change.FirstUserOID))
+	for _, name := range slices.Sorted(maps.Keys(extensionTypes)) {
+		if known := extensionTypes[name]; known.sent != nil {
+			types = append(types, NewBase(varlenaStorage, name, change.FirstUserOID))
+		} else {
+			types = append(types, NewTextOnly(Storage{Length: known.text.Length, Alignment: 4}, name, change.FirstUserOID))
+		}
 	}
 	for _, element := range []*Type{NewBase(Storage{Length: 8, Alignment: 8}, "int8", 20), NewBase(varlenaStorage, "numeric", 1700)} {
 		column := Column{Storage: element.Storage, Type: element}
@@ -71,9 +75,11 @@ func TestIncompleteTOASTValueIsAnError(t *testing.T) {
 func TestUnknownBaseTypesAreUnsupported(t *testing.T) {
 	t.Parallel()
 	for _, unknown := range []*Type{
-		NewBase(varlenaStorage, "geometry", change.FirstUserOID),
+		NewBase(varlenaStorage, "hll", change.FirstUserOID),
 		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", change.FirstUserOID),
-		NewBase(varlenaStorage, "jsonpath", 4072),
+		NewTextOnly(Storage{Length: 16, Alignment: 8}, "aclitem", 1033),
+		NewBase(varlenaStorage, "raster", change.FirstUserOID),
+		NewTextOnly(varlenaStorage, "raster", change.FirstUserOID).getNested(),
 	} {
 		_, err := unknown.AppendValue(nil, make([]byte, 16))
 		if !errors.Is(err, ErrUnsupportedType) || !errors.Is(NewRange(varlenaStorage, NewArray(varlenaStorage, unknown)).CheckSupport(), ErrUnsupportedType) {
@@ -112,7 +118,7 @@ func FuzzTuple(f *testing.F) {
 
 func checkResult(t *testing.T, row change.Tuple, expectedCount int, err error) {
 	if err != nil {
-		if !errors.Is(err, ErrMalformed) && !errors.Is(err, xlog.ErrMalformed) {
+		if !errors.Is(err, ErrMalformed) && !errors.Is(err, xlog.ErrMalformed) && !errors.Is(err, ErrInexact) {
 			t.Fatalf("error %v does not wrap ErrMalformed", err)
 		}
 	} else if values, err := row.Split(nil); err != nil || len(values) != expectedCount {

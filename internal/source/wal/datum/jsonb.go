@@ -9,8 +9,6 @@ const (
 	entryHasOffset = 1 << 31
 
 	jsonbVersion = 1
-	// maxJSONBDepth exceeds what PostgreSQL can parse with any practical max_stack_depth.
-	maxJSONBDepth = 200_000
 )
 
 const (
@@ -54,7 +52,7 @@ func appendContainer(output, container []byte, depth int) []byte {
 	if isObject {
 		dataStart, brackets = 4+8*count, "{}"
 	}
-	if dataStart > len(container) || depth > maxJSONBDepth {
+	if dataStart > len(container) || depth > maxNestingDepth {
 		return nil
 	}
 	keys := jsonbCursor{entries: container[4:dataStart], data: container[dataStart:]}
@@ -102,9 +100,8 @@ func (c *jsonbCursor) appendChild(output []byte, depth int) []byte {
 	case entryString:
 		return appendJSONString(output, child)
 	case entryNumeric:
-		payload, stored, _ := Storage{Length: variableLength, Alignment: 4}.read(child, 0)
-		if value, err := parseNumeric(payload); err == nil && stored == formPlain && len(output) <= sizeMask {
-			return value.appendText(output)
+		if output, isValid := appendStoredNumeric(output, child); isValid {
+			return output
 		}
 	case entryFalse:
 		return append(output, "false"...)

@@ -79,6 +79,16 @@ func (n numeric) appendText(output []byte) []byte {
 	return output[:end]
 }
 
+// appendStoredNumeric appends the text of the numeric with a varlena header at the start of data, as jsonb and jsonpath embed it.
+func appendStoredNumeric(output, data []byte) (_ []byte, isValid bool) {
+	payload, stored, _ := Storage{Length: variableLength, Alignment: 4}.read(data, 0)
+	value, err := parseNumeric(payload)
+	if err != nil || stored != formPlain || len(output) > sizeMask {
+		return output, false
+	}
+	return value.appendText(output), true
+}
+
 func appendDigit(output []byte, digit uint16) []byte {
 	return append(output, '0'+byte(digit/1000), '0'+byte(digit/100%10), '0'+byte(digit/10%10), '0'+byte(digit%10))
 }

@@ -1,29 +1,20 @@
 package datum
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 )
 
-// textOnlyTypes has the conversions for ltree before 1.2 and cube before 1.5, which pg_upgrade keeps.
-var textOnlyTypes = map[string]conversion{"cube": formatCube, "ltree": formatLtree}
-
-// NewTextOnly is NewBase for a type without a send function. Its values are converted to text, as pgoutput sends them.
-func NewTextOnly(storage Storage, name string, oid uint32) *Type {
-	if textOnlyTypes[name] == nil || storage.Length != variableLength {
-		return NewUnsupported(storage, name, oid)
+// formatISN writes a number of the extension isn, whose lowest bit marks a corrected check digit. Unlike pgoutput, it always writes
+// the 13 digits without hyphens, which every type of that extension accepts. The hyphens need tables that change with each release.
+func formatISN(output, payload []byte) ([]byte, error) {
+	number := native.Uint64(payload)
+	if output = fmt.Appendf(output, "%013d", number>>1); number&1 != 0 {
+		output = append(output, '!')
 	}
-	return &Type{Storage: storage, convert: textOnlyTypes[name]}
-}
-
-func formatLtree(output, payload []byte) ([]byte, error) {
-	versionOffset := len(output)
-	output, err := convertLtree(output, payload)
-	if err != nil {
-		return nil, err
-	}
-	return slices.Delete(output, versionOffset, versionOffset+1), nil
+	return output, nil
 }
 
 // formatCube writes one corner for a point, and else two.

@@ -1,6 +1,7 @@
 package datum
 
 import (
+	"errors"
 	"fmt"
 
 	"slipstream/internal/change"
@@ -13,6 +14,9 @@ const maxRetainedSize = 256 << 10
 
 // inlineReserveSize is left after an out-of-line value, so that the row's inline ones do not move it.
 const inlineReserveSize = 16 << 10
+
+// errIncompleteTOAST is no ValueError, because it means that the decoder has missed a record.
+var errIncompleteTOAST = fmt.Errorf("%w: TOAST value", ErrMalformed)
 
 // Recycle returns buffer with length 0, or nil if it is too large to keep.
 func Recycle[Buffer ~[]byte](buffer Buffer) Buffer {
@@ -58,12 +62,23 @@ const (
 	asComposite
 )
 
+// ValueError is the failure of a conversion of one value in a well-formed tuple.
+type ValueError struct {
+	Column string
+	Err    error
+}
+
+func (e *ValueError) Error() string { return fmt.Sprintf("column %q: %v", e.Column, e.Err) }
+
+func (e *ValueError) Unwrap() error { return e.Err }
+
 // Converter converts heap tuples. The zero value is ready for use by one goroutine.
 type Converter struct {
 	decompressed []byte
 }
 
 // AppendRow appends the values of tuple to output. toast must hold all of its out-of-line values.
+// With a *ValueError it returns the row too, in which each value that could not be converted is NULL.
 func (c *Converter) AppendRow(output change.Tuple, columns []Column, tuple xlog.Tuple, toast *TOASTBuffer) (change.Tuple, error) {
 	return c.appendColumns(output, columns, tuple, toast, asWholeRow)
 }
@@ -81,6 +96,7 @@ func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tu
 	if storedCount > len(columns) {
 		return nil, fmt.Errorf("%w: tuple has %d columns, but its relation has %d", ErrMalformed, storedCount, len(columns))
 	}
+	var valueErr error
 	offset := 0
 	for index := range columns {
 		column := &columns[index]
@@ -98,6 +114,7 @@ func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tu
 		if role == asComposite {
 			output = network.AppendUint32(output, column.TypeOID)
 		}
+		preceding := output
 		switch shortcut := column.Type.shortcut; {
 		case stored == formPlain && shortcut == shortcutSwap64 && len(payload) == 8:
 			output = network.AppendUint64(network.AppendUint32(output, 8), native.Uint64(payload))
@@ -115,11 +132,15 @@ func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tu
 		default:
 			output = appendNull(output)
 		}
-		if err != nil {
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, errIncompleteTOAST) {
 			return nil, fmt.Errorf("column %q: %w", column.Name, err)
 		}
+		output, valueErr, err = appendNull(preceding), &ValueError{column.Name, err}, nil
 	}
-	return output, nil
+	return output, valueErr
 }
 
 // appendToasted appends a value that is compressed, out of line, or both.
@@ -132,7 +153,7 @@ func (c *Converter) appendToasted(output []byte, valueType *Type, payload []byte
 		case !found && role == asUpdatedRow:
 			return change.Tuple(output).AppendUnchanged(), nil
 		case !found || end-start != storedSize:
-			return nil, fmt.Errorf("%w: TOAST value %d has %d bytes, but %d were logged", ErrMalformed, valueID, storedSize, end-start)
+			return nil, fmt.Errorf("%w %d has %d bytes, but %d were logged", errIncompleteTOAST, valueID, storedSize, end-start)
 		}
 		if size := len(output) + min(max(plainSize, storedSize), compression.MaxRatio*storedSize); size > cap(output) {
 			output = append(make([]byte, 0, size+max(len(output)/4, inlineReserveSize)), output...)

@@ -1,0 +1,63 @@
+package datum
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// extensionType has the conversions of one base type. Either can be nil.
+type extensionType struct {
+	extension string
+	// sent is for a version of the extension in which the type has a send function, and text for one in which it has none.
+	// pg_upgrade keeps ltree before 1.2 and cube before 1.5, which have none.
+	sent, text *Type
+}
+
+var isnType = extensionType{extension: "isn", text: &Type{Storage: Storage{Length: 8}, convert: formatISN}}
+
+// extensionTypes is indexed by the type's name. Only a superuser or a trusted extension can create a base type.
+var extensionTypes = map[string]extensionType{
+	"citext":    {extension: "citext", sent: verbatim},
+	"cube":      {extension: "cube", sent: newVariable(convertCube), text: newVariable(formatCube)},
+	"hstore":    {extension: "hstore", sent: newVariable(convertHstore)},
+	"query_int": {extension: "intarray", text: newVariable(formatQueryInt)},
+
+	"ean13": isnType, "isbn": isnType, "isbn13": isnType, "ismn": isnType, "ismn13": isnType, "issn": isnType, "issn13": isnType, "upc": isnType,
+
+	"ltree": newLtreeType(formatLtree), "lquery": newLtreeType(formatLquery), "ltxtquery": newLtreeType(formatLtxtquery),
+
+	"geometry":  {extension: "postgis", sent: newVariable(convertGeometry)},
+	"geography": {extension: "postgis", sent: newVariable(convertGeometry)},
+	"raster":    {extension: "postgis_raster", text: newVariable(formatRaster)},
+
+	"vector":    {extension: "vector", sent: newVariable(convertDenseVector(4))},
+	"halfvec":   {extension: "vector", sent: newVariable(convertDenseVector(2))},
+	"sparsevec": {extension: "vector", sent: newVariable(convertSparseVector)},
+}
+
+// newLtreeType returns a type of the extension ltree, whose send format is a version byte and the text.
+func newLtreeType(format conversion) extensionType {
+	return extensionType{extension: "ltree", text: newVariable(format), sent: newVariable(func(output, payload []byte) ([]byte, error) {
+		return format(append(output, 1), payload)
+	})}
+}
+
+// NewTextOnly is NewBase for a type without a send function. Its values are converted to text, as pgoutput sends them.
+func NewTextOnly(storage Storage, name string, oid uint32) *Type {
+	known := extensionTypes[name].text
+	if known == nil || known.Length != storage.Length {
+		return NewUnsupported(storage, name, oid)
+	}
+	nestingErr := fmt.Errorf("%w %s (OID %d) inside another type: it has no send function", ErrUnsupportedType, name, oid)
+	return &Type{Storage: storage, convert: known.convert, nestingErr: nestingErr}
+}
+
+// ListExtensionTypes returns the names of the extensions' types that have a conversion, and the extension of each.
+func ListExtensionTypes() (typeNames, extensionNames []string) {
+	typeNames = slices.Sorted(maps.Keys(extensionTypes))
+	for _, name := range typeNames {
+		extensionNames = append(extensionNames, extensionTypes[name].extension)
+	}
+	return typeNames, extensionNames
+}

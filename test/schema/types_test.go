@@ -1,0 +1,239 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+// columnSample is a type, and an expression of it that differs for each integer n.
+type columnSample struct {
+	typeName, expression string
+	isSortable           bool
+}
+
+var contribSamples = []columnSample{
+	{"jsonpath", `'strict $.a[' || n || ' to last] ? (@.b > 1.50 && !(@ starts with "é"))'`, false},
+	{"jsonpath[]", `ARRAY['$.a + ' || n, NULL]`, false},
+	{"lquery", `'a.*{1,3}.!b@|c' || n || '%'`, false},
+	{"ltxtquery", `'a@ & (b* | !c' || n || ')'`, false},
+	{"query_int", `'1 & (2 | !' || n || ')'`, false},
+	{"isbn", `'978' || lpad(n::text, 9, '0') || '?'`, true},
+	{"ean13", `lpad(n::text, 12, '0') || '0!'`, true},
+}
+
+func startClusterWithExtensions(t *testing.T, options clustertest.Options, extensions ...string) *clustertest.Cluster {
+	pgtest.RequireWALDecoder(t)
+	pgtest.Start(t, nil).RequireExtensions(t, extensions...)
+	for _, name := range extensions {
+		options.Fixture = "CREATE EXTENSION " + name + " CASCADE;" + options.Fixture
+	}
+	return clustertest.Start(t, options)
+}
+
+// createSampleTables returns a table with the sample in a column, a keyless one and, if the type can be a key, one with that key.
+func createSampleTables(t *testing.T, c *clustertest.Cluster, index int, sample columnSample) (tables []string) {
+	definitions := []string{"(id int PRIMARY KEY, value %[2]s)", "(id int, value %[2]s); ALTER TABLE %[1]s REPLICA IDENTITY FULL"}
+	if sample.isSortable {
+		definitions = append(definitions, "(id int, value %[2]s PRIMARY KEY)")
+	}
+	for number, definition := range definitions {
+		tables = append(tables, fmt.Sprintf("sample_%d_%d", index, number))
+		c.ExecPrimary(t, fmt.Sprintf("CREATE TABLE %[1]s "+definition, tables[number], sample.typeName))
+	}
+	return tables
+}
+
+// formatSampleWrites returns statements that insert ten rows from firstID on, and then update and delete some of those and of the ten before.
+func formatSampleWrites(table string, sample columnSample, firstID int) string {
+	return fmt.Sprintf(`INSERT INTO %[1]s SELECT n, (%[2]s)::%[3]s FROM generate_series(%[4]d, %[4]d + 9) n;
+		UPDATE %[1]s SET value = (SELECT (%[2]s)::%[3]s FROM (SELECT id + 1000000 AS n) s) WHERE id IN (%[4]d, %[4]d - 1);
+		UPDATE %[1]s SET id = -id WHERE id IN (%[4]d + 1, %[4]d - 2); DELETE FROM %[1]s WHERE id IN (%[4]d + 2, %[4]d - 3);`,
+		table, sample.expression, sample.typeName, firstID)
+}
+
+func checkOneSeedOnWAL(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+		t.Errorf("the replica has seeded %d times: %s", status.SeedCount, status.SeedReason)
+	}
+	if status := c.GetRelayStatus(t, 0); status.Source != "wal" || status.LogRestarts != 0 {
+		t.Errorf("the relay has source %s (%s) and %d new logs, expected wal and none", status.Source, status.SourceReason, status.LogRestarts)
+	}
+}
+
+// checkSamplesUnderLoad adds each type while a table is written and read. It then takes the tables through verify, a copy and a peer's seed.
+func checkSamplesUnderLoad(t *testing.T, c *clustertest.Cluster, samples []columnSample) {
+	c.ExecPrimary(t, "CREATE TABLE booking (id serial PRIMARY KEY)")
+	c.WaitUntilCaughtUp(t)
+	writer, reader := c.ConnectPrimary(t), connectReplica(t, c)
+	stopWrites := repeatInBackground(t, func(ctx context.Context) error {
+		_, err := writer.Exec(ctx, "INSERT INTO booking SELECT FROM pg_sleep(0.002)")
+		return err
+	})
+	stopReads := repeatInBackground(t, func(ctx context.Context) error {
+		_, err := reader.Exec(ctx, "SELECT max(id), pg_sleep(0.002) FROM booking")
+		return err
+	})
+	var allTables []string
+	for index, sample := range samples {
+		tables := createSampleTables(t, c, index, sample)
+		for _, firstID := range []int{10, 20} {
+			for _, table := range tables {
+				c.ExecPrimary(t, formatSampleWrites(table, sample, firstID))
+			}
+			c.WaitUntilCaughtUp(t)
+		}
+		pgtest.Exec(t, connectReplica(t, c), "TABLE "+strings.Join(tables, " UNION ALL TABLE "))
+		allTables = append(allTables, tables...)
+	}
+	stopReads()
+	stopWrites()
+	c.CompareTables(t)
+	checkOneSeedOnWAL(t, c)
+	if log := cluster.ReadLogTail(c.Replicas[0].LogPath(), 1<<20); strings.Contains(log, "sample_") {
+		t.Errorf("a table was copied or refused:\n%s", log)
+	}
+	checkCommand(t, c, true, "tables are equal", "verify")
+
+	checkCommand(t, c, true, "", append([]string{"resync"}, allTables...)...)
+	_, err := c.AddReplica()
+	testsupport.RequireNoError(t, err)
+	c.AwaitReady(t)
+	for index, sample := range samples {
+		c.ExecPrimary(t, formatSampleWrites(fmt.Sprintf("sample_%d_1", index), sample, 30))
+	}
+	c.CompareTables(t)
+}
+
+func TestContribTypesStayOnTheWALDecoder(t *testing.T) {
+	t.Parallel()
+	checkSamplesUnderLoad(t, startClusterWithExtensions(t, clustertest.Options{}, "ltree", "intarray", "isn"), contribSamples)
+}
+
+func TestPostGISTypesStayOnTheWALDecoder(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithExtensions(t, clustertest.Options{Fixture: `
+		CREATE DOMAIN depot AS geography(Point); CREATE TYPE route AS (id int, stops depot[]); CREATE TYPE shaperange AS RANGE (subtype = geometry)`,
+	}, "postgis_raster")
+	checkSamplesUnderLoad(t, c, []columnSample{
+		{"geometry(PointZ, 3857)", "ST_SetSRID(ST_MakePoint(n / 3.0, 1, 2), 3857)", true},
+		{"geometry", "ST_Collect(ST_Buffer(ST_MakePoint(n, 1), 1, 100), 'POINT EMPTY')", false},
+		{"geography", "ST_MakeLine(ST_MakePoint(n / 1e5, 1), ST_MakePoint(2, 2))", true},
+		{"route", "ROW(n, ARRAY[ST_MakePoint(n / 1e5, 1)::geography::depot, NULL])", false},
+		{"shaperange", "shaperange(ST_MakePoint(n, 1), NULL)", false},
+		{"raster", "ST_AddBand(ST_MakeEmptyRaster(30, 31, n / 3.0, 0, 1), '32BF'::text, n / 7.0, -1)", false},
+	})
+}
+
+func TestPgvectorTypesStayOnTheWALDecoder(t *testing.T) {
+	t.Parallel()
+	checkSamplesUnderLoad(t, startClusterWithExtensions(t, clustertest.Options{}, "vector"), []columnSample{
+		{"vector(3)", "ARRAY[n, n / 3.0, -1]", true},
+		{"vector", "(SELECT array_agg(sin(n + i)) FROM generate_series(1, 1536) i)", false},
+		{"halfvec[]", "ARRAY[ARRAY[n % 2000, n / 2000]::halfvec, NULL]", false},
+		{"sparsevec", "'{' || n || ':0.1}/2000000'", true},
+	})
+}
+
+const undecodableReason = "column permission holds type aclitem, which the source wal cannot decode; run the relays with --source pgoutput"
+
+func TestUndecodableTypeRefusesOnlyItsTable(t *testing.T) {
+	t.Parallel()
+	pgtest.RequireWALDecoder(t)
+	// The second relay follows the first, and feeds the replica.
+	c := clustertest.Start(t, clustertest.Options{RelayCount: 2, ConfigureNode: newRelayChain(), Fixture: `
+		CREATE TABLE seeded (id int PRIMARY KEY, permission aclitem); CREATE TABLE altered (id int PRIMARY KEY); INSERT INTO altered VALUES (1);
+		CREATE TABLE booking (id int PRIMARY KEY); CREATE MATERIALIZED VIEW report AS SELECT '=r/postgres'::aclitem`})
+	reader := connectReplica(t, c)
+	checkRefused(t, reader, "TABLE seeded", undecodableReason)
+
+	c.ExecPrimary(t, "ALTER TABLE altered ADD permission aclitem; CREATE DOMAIN right_item AS aclitem; CREATE TABLE empty (permission right_item, id int PRIMARY KEY)")
+	c.ExecPrimary(t, `CREATE TABLE filled (LIKE seeded INCLUDING ALL); INSERT INTO filled VALUES (1, '=r/postgres');
+		INSERT INTO seeded TABLE filled; INSERT INTO booking VALUES (1); REFRESH MATERIALIZED VIEW report`)
+	waitForCopies(t, c)
+	for _, table := range []string{"seeded", "altered", "empty", "filled"} {
+		checkRefused(t, reader, "TABLE "+table, undecodableReason)
+	}
+	pgtest.Exec(t, reader, "TABLE report")
+	pgtest.WaitUntil(t, "the status has the reason", func() bool {
+		return slices.ContainsFunc(c.GetReplicaStatus(t, 0).UnavailableTables, func(table admin.TableStatus) bool {
+			return strings.HasSuffix(table.Name, "altered") && strings.Contains(table.Reason, undecodableReason)
+		})
+	})
+
+	c.ExecPrimary(t, "ALTER TABLE altered DROP permission; ALTER TABLE filled ALTER permission TYPE text")
+	c.CompareTables(t, "public.seeded", "public.empty")
+	checkOneSeedOnWAL(t, c)
+	if log := cluster.ReadLogTail(c.Replicas[0].LogPath(), 1<<20); strings.Contains(log, "has rejected a row") {
+		t.Errorf("apply has restarted for a table that was refused at its DDL:\n%s", log)
+	}
+}
+
+func newRelayChain() func(*cluster.NodeConfig) {
+	var lastRelay string
+	return func(node *cluster.NodeConfig) {
+		if lastRelay != "" {
+			node.RelayAddresses = []string{lastRelay}
+		}
+		if node.Role == cluster.RoleRelay {
+			lastRelay = node.ListenAddress
+		}
+	}
+}
+
+func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithExtensions(t, clustertest.Options{
+		RelayCount: 2, Fixture: "CREATE TABLE access (id int PRIMARY KEY, permission aclitem); INSERT INTO access VALUES (1, '=r/postgres')",
+		ConfigureNode: func(node *cluster.NodeConfig) {
+			if node.Role == cluster.RoleRelay {
+				node.Source = []string{"pgoutput", "wal"}[node.Index]
+			}
+		},
+	}, "ltree", "intarray", "isn")
+	useRelay := func(index int) {
+		if !c.Relays[index].IsRunning() {
+			testsupport.RequireNoError(t, c.Relays[index].Start())
+			c.AwaitReady(t)
+		}
+		c.Relays[1-index].Kill()
+		pgtest.WaitUntil(t, "the replica uses the other relay", func() bool { return c.GetReplicaStatus(t, 0).RelayAddress == c.Relays[index].ListenAddress })
+	}
+	useRelay(0)
+	var tables [][]string
+	for index, sample := range contribSamples {
+		tables = append(tables, createSampleTables(t, c, index, sample))
+	}
+	writeSamples := func(firstID int) {
+		for index, sample := range contribSamples {
+			for _, table := range tables[index] {
+				c.ExecPrimary(t, formatSampleWrites(table, sample, firstID))
+			}
+		}
+	}
+	writeSamples(10)
+	c.CompareTables(t)
+
+	useRelay(1)
+	writeSamples(20)
+	c.CompareTables(t) // The table with the aclitem is readable until it is written.
+	c.ExecPrimary(t, "INSERT INTO access VALUES (2, '=w/postgres')")
+	c.CompareTables(t, "public.access")
+	checkRefused(t, connectReplica(t, c), "TABLE access", undecodableReason)
+
+	useRelay(0)
+	writeSamples(30)
+	c.CompareTables(t)
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+		t.Errorf("the replica has seeded %d times: %s", status.SeedCount, status.SeedReason)
+	}
+}
