@@ -21,6 +21,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/change/changetest"
 	"slipstream/internal/notify"
+	"slipstream/internal/testsupport"
 )
 
 var errFinished = errors.New("the last commit is published")
@@ -76,6 +77,7 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 // TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies,
 // relay failovers, requests for segments, and crashes with handovers.
 func TestSeededInterleavings(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	counters := &modelCounters{}
 	t.Run("seeds", func(t *testing.T) {

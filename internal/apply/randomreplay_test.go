@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/testsupport"
 )
 
 // TestRandomReplaysOfRepeatedChanges changes relays during a stream that repeats few changes, so that a wrong match finds
 // equal bytes. With odd seeds the relays encode some changes differently. With even ones the replay must write no row.
 func TestRandomReplaysOfRepeatedChanges(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

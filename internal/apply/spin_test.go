@@ -5,10 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"slipstream/internal/testsupport"
 )
 
 // TestSpinModels checks each model exhaustively, and that the check fails for each planted defect.
 func TestSpinModels(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	if _, err := exec.LookPath("spin"); err != nil {
 		t.Skip("spin is not installed")

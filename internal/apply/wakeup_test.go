@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/testsupport"
 )
 
 const stallTimeout = 30 * time.Second
@@ -53,6 +54,7 @@ func TestChunkArrivesAsStepEnds(t *testing.T) {
 // TestHandoffStress hands chunks to 64 workers. A stream gets its next chunk only when the previous
 // one is in the store, which is just when its worker is about to wait, so one lost wakeup stops it.
 func TestHandoffStress(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	const workerCount, chunksPerStream = 64, 500
 	handoffCount := getCountFromEnvironment(t, "SLIPSTREAM_TEST_HANDOFFS", 2*workerCount*chunksPerStream)

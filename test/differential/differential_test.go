@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -30,6 +31,7 @@ func TestReplicasAnswerAsStandby(t *testing.T) { runEpisodes(t, (*episode).run) 
 
 // runEpisodes calls run with an episode of each source and seed, and bounds their refusals.
 func runEpisodes(t *testing.T, run func(*episode)) {
+	testsupport.SkipIfShort(t)
 	var mutex sync.Mutex
 	var total tally
 	t.Cleanup(func() {

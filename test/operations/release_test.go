@@ -21,6 +21,7 @@ var (
 )
 
 func TestReleaseArchiveHasNoDeadLink(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	directory := t.TempDir()
 	output := strings.Fields(testsupport.RunProgram(t, exec.CommandContext(t.Context(), "../../deploy/build-release", directory)))

@@ -5,9 +5,11 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestRelaysThatFollowEachOtherReturnToTheFirstRelay(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	primary := newFakePrimary(1)
 	first := startRelay(t, primary, Config{})

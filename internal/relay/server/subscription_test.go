@@ -200,6 +200,7 @@ func TestWriteThatStartedBeforeARequestDoesNotAnswerIt(t *testing.T) {
 }
 
 func TestGapIsFinalOnlyWhenNoOtherRelayCanServe(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	primary := newFakePrimary(1)
 	complete := startRelay(t, primary, Config{})
@@ -220,6 +221,7 @@ func TestGapIsFinalOnlyWhenNoOtherRelayCanServe(t *testing.T) {
 }
 
 func TestSubscriberOfARelayInALongOutageLearnsThatItMustSeed(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	primary := newFakePrimary(1)
 	first := startRelay(t, primary, Config{})
