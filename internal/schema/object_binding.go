@@ -70,7 +70,7 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 		return b.Class == classConstants && !slices.Contains(storeBindings, b)
 	}) {
 		return pgclient.UnsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
-			"or of a point with NaN coordinates in it; cast that constant from text")
+			"of a point with NaN coordinates, or of a NaN with a sign or a payload in it; cast that constant from text")
 	}
 	expected, isCreated, err := c.identifyPrimaryBindings(ctx, o.Bindings)
 	if err != nil {

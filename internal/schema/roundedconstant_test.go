@@ -2,10 +2,7 @@ package schema
 
 import (
 	"fmt"
-	"slices"
 	"testing"
-
-	"slipstream/internal/testsupport"
 )
 
 func TestConstantIsRefusedOnlyIfItsTextIsRounded(t *testing.T) {
@@ -22,15 +19,33 @@ func TestConstantIsRefusedOnlyIfItsTextIsRounded(t *testing.T) {
 	}
 }
 
-func TestKnownIssueConstantsWithInexactText(t *testing.T) {
+func TestConstantWithOtherBytesThanItsTextGivesIsRefused(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, `CREATE EXTENSION seg;
-		CREATE VIEW in_array AS SELECT seg_lower(('{1.2345678}'::seg[])[1])::text; CREATE VIEW negative_nan AS SELECT float8send('-NaN')::text`)
-	for _, view := range []string{"in_array", "negative_nan"} {
-		var err error
-		if expected, actual := p.queryLines(p.primary, "TABLE "+view), p.queryLines(p.reader, "TABLE "+view); !slices.Equal(actual, expected) {
-			err = fmt.Errorf("the store has %s, expected %s", actual, expected)
+	exact := []string{"'NaN'::float8", "'-Infinity'::float4", "'{1,NaN}'::float8[]", "'(NaN,1)'::point", "'(a,NaN)'::sample", "'{1.25}'::seg[]",
+		`'{"(a,-1.5)"}'::sample[]`, "concat('NaN', -1, -2.5::float8, 'open'::state)"}
+	inexact := []string{"'-NaN'::float8", "'-NaN'::float4", "'NaN(5)'::float8", "'{1,-NaN}'::float4[]", "'(-NaN,1)'::point", "'<(0,-NaN),1>'::circle",
+		`'(a,"NaN(7)")'::sample`, `'{"(a,-NaN)"}'::sample[]`, "'[1,-NaN]'::span", "'{-NaN}'::ratio[]",
+		"'{1.2345678}'::seg[]", "'(1.2345678)'::reading", `'{"(1.2345678)"}'::reading[]`, "'{9771436452053}'::issn[]"}
+	var createSQL, dropSQL string
+	for prefix, constants := range map[string][]string{"exact": exact, "inexact": inexact} {
+		for index, constant := range constants {
+			createSQL += fmt.Sprintf(`CREATE VIEW %s_%d AS SELECT (%s)::text; CREATE FUNCTION %[1]s_%[2]d() RETURNS text RETURN (%[3]s)::text;`,
+				prefix, index, constant)
+			dropSQL += fmt.Sprintf("DROP VIEW %s_%d; DROP FUNCTION %[1]s_%[2]d;", prefix, index)
 		}
-		testsupport.ExpectKnownIssue(t, "A few constants lose digits or a sign", `has \[(1\.23457|\\x7ff8)`, err)
+	}
+	p := startPair(t, `CREATE EXTENSION seg; CREATE EXTENSION isn; CREATE TYPE state AS ENUM ('open');
+		CREATE TYPE sample AS (label text, value float8); CREATE TYPE reading AS (value seg); CREATE DOMAIN ratio AS float8;
+		CREATE TYPE span AS RANGE (subtype = float8);`+createSQL)
+	for _, sql := range []string{"SELECT", dropSQL + createSQL} {
+		p.run(sql)
+		for _, format := range []string{"TABLE %s_%d", "SELECT %s_%d()"} {
+			for index := range exact {
+				p.checkSameResult(fmt.Sprintf(format, "exact", index))
+			}
+			for index := range inexact {
+				p.checkRefused(fmt.Sprintf(format, "inexact", index), "cannot give the exact text")
+			}
+		}
 	}
 }

@@ -164,10 +164,12 @@ BEGIN
             WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
                 AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact'
             WHEN slipstream.describe_missing_tsquery(attrelid, attnum) IS NOT NULL THEN slipstream.describe_missing_tsquery(attrelid, attnum)
-            -- The text of a floating-point NaN lacks its sign.
-            WHEN attmissingval::text LIKE '%NaN%' AND slipstream.has_builtin_send(atttypid) THEN CASE
-                WHEN encode(anyarray_send(attmissingval), 'hex') !~ '^(..)*(fff8000000000000|ffc00000)' THEN attmissingval::text
-                WHEN attmissingval::text = '{NaN}' AND encode(anyarray_send(attmissingval), 'hex') ~ '(fff8000000000000|ffc00000)$' THEN '{-NaN}'
+            -- The text of a floating-point NaN lacks its sign and its payload. Any user's type but a string or a number can hold one.
+            WHEN attmissingval::text LIKE '%NaN%' AND (slipstream.holds_type(atttypid, slipstream.list_float_types())
+                    OR atttypid >= 16384 AND (SELECT typcategory NOT IN ('E', 'N', 'S') FROM pg_type WHERE oid = atttypid)) THEN CASE
+                WHEN attmissingval::text <> '{NaN}' OR NOT slipstream.has_builtin_send(atttypid) THEN 'inexact'
+                WHEN encode(anyarray_send(attmissingval), 'hex') ~ '^.{40}(000000087ff8000000000000|000000047fc00000)$' THEN '{NaN}'
+                WHEN encode(anyarray_send(attmissingval), 'hex') ~ '^.{40}(00000008fff8000000000000|00000004ffc00000)$' THEN '{-NaN}'
                 ELSE 'inexact' END
             ELSE attmissingval::text END END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384

@@ -94,6 +94,7 @@ DECLARE
     -- The row that holds the tree, if it is another object.
     part_catalog oid;
     part_oid oid;
+    nan_constants bytea[];
 BEGIN
     IF object_catalog = 'pg_proc'::regclass THEN
         SELECT concat(prosqlbody, proargdefaults) INTO tree FROM pg_proc WHERE oid = own_oid;
@@ -115,6 +116,19 @@ BEGIN
     IF slipstream.is_oversized(NULL, tree) THEN
         tree := NULL;
     END IF;
+    IF tree ~ ' (127|-1|255) [^:]*[]]' THEN
+        nan_constants := ARRAY(SELECT slipstream.list_possible_nans(tree));
+    END IF;
+    -- A container can differ on a store in its OIDs and dropped attributes. So those bytes count only if the definition's text has NaN.
+    IF nan_constants <> '{}' THEN
+        nan_constants := CASE WHEN strpos(CASE
+            WHEN object_catalog = 'pg_proc'::regclass THEN pg_get_functiondef(own_oid)
+            WHEN object_catalog = 'pg_constraint'::regclass THEN pg_get_constraintdef(own_oid)
+            WHEN object_catalog = 'pg_policy'::regclass
+                THEN (SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE oid = own_oid)
+            WHEN own_attribute_number <> 0 THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE oid = part_oid)
+            ELSE coalesce(pg_get_viewdef(own_oid), pg_get_partkeydef(own_oid), pg_get_indexdef(own_oid)) END, 'NaN') > 0 THEN nan_constants END;
+    END IF;
     RETURN (SELECT coalesce(jsonb_agg(CASE WHEN use_count > 0 THEN binding || jsonb_build_object('useCount', use_count) ELSE binding END), '[]') FROM (
         SELECT slipstream.describe_binding(catalog, object_oid, attribute_number), sum(use_count) FROM (
             SELECT * FROM slipstream.list_tree_references(tree, table_oid)
@@ -130,5 +144,6 @@ BEGIN
         WHERE (catalog, object_oid, attribute_number) <> (object_catalog::oid, own_oid, 0)
         GROUP BY catalog, object_oid, attribute_number ORDER BY catalog, object_oid, attribute_number OFFSET 0) b(binding, use_count)
         WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree) || slipstream.describe_tsquery_constants(tree)
+        || CASE WHEN nan_constants <> '{}' THEN slipstream.describe_constants(nan_constants) ELSE '[]' END
         || slipstream.describe_rounded_constants(tree) || slipstream.describe_nan_points(tree);
 END $$;

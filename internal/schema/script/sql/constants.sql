@@ -1,9 +1,9 @@
 -- Reads the constants of a node tree. Deparsing prints each with its type's output function, which is not exact for all types.
 
--- Whether a type's values can contain one of builtin_types, which are a type and its array type.
+-- Whether a type's values can contain one of builtin_types, which include their array types. An extension's type needs none.
 CREATE OR REPLACE FUNCTION slipstream.holds_type(type_oid oid, builtin_types regtype[]) RETURNS boolean LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
-    IF type_oid < 16384 THEN
+    IF type_oid < 16384 OR type_oid::regtype = ANY (builtin_types) THEN
         RETURN type_oid::regtype = ANY (builtin_types);
     END IF;
     RETURN (SELECT slipstream.holds_type(typbasetype, builtin_types) OR slipstream.holds_type(typelem, builtin_types)
@@ -42,16 +42,37 @@ CREATE OR REPLACE FUNCTION slipstream.describe_constants(contents bytea[]) RETUR
         FROM unnest(contents) content HAVING count(*) > 0))
 $$;
 
--- describe_constants for the extensions' types whose output functions omit digits. Their other bytes are derived or not initialized.
+-- describe_constants for those that hold an extension's type whose output function omits digits. Of such a value, the bytes that
+-- are not listed are derived or not initialized. A container is compared whole, so it can differ although its text is exact.
 CREATE OR REPLACE FUNCTION slipstream.describe_rounded_constants(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     pattern CONSTANT text := ':consttype [0-9]{5,} [^][}]* :constlen (?:8|12|52|65) [^][}]*[[][^]]*';
+    rounded_types regtype[];
 BEGIN
-    IF tree IS NULL OR tree !~ pattern THEN
+    IF tree ~ ':consttype [0-9]{5}' THEN
+        rounded_types := ARRAY(SELECT oid FROM pg_type WHERE typname = ANY ('{seg,issn,box2d,box3d,spheroid}') AND typsend::oid = 0);
+    END IF;
+    IF rounded_types <> '{}' IS NOT TRUE THEN
         RETURN '[]';
     END IF;
     RETURN slipstream.describe_constants(ARRAY(
         SELECT substr(slipstream.decode_constant(split_part(matched[1], '[', 2)), first_byte, byte_count) FROM regexp_matches(tree, pattern, 'g') matched
         JOIN (VALUES ('seg', 1, 8), ('issn', 1, 8), ('box2d', 9, 32), ('box3d', 1, 48), ('spheroid', 1, 16)) rounded(type_name, first_byte, byte_count)
-            ON type_name = (SELECT typname::text FROM pg_type WHERE oid = split_part(matched[1], ' ', 2)::oid AND typsend::oid = 0)));
+            ON type_name = (SELECT typname::text FROM pg_type WHERE oid = split_part(matched[1], ' ', 2)::oid AND typsend::oid = 0)
+        UNION ALL SELECT slipstream.clear_type_oid(type_oid, content) FROM slipstream.list_constants(tree, rounded_types)
+        WHERE type_oid::regtype <> ALL (rounded_types)));
 END $$;
+
+-- The built-in types that hold floating-point numbers. The text of NaN has neither its sign nor its payload.
+CREATE OR REPLACE FUNCTION slipstream.list_float_types() RETURNS regtype[] LANGUAGE sql IMMUTABLE AS $$
+    SELECT '{float4,float8,point,line,lseg,box,path,polygon,circle,_float4,_float8,_point,_line,_lseg,_box,_path,_polygon,_circle}'::regtype[]
+$$;
+
+-- The constants that have the exponent of NaN at any offset, unless they are the number that the text NaN gives. Any user's type can hold one.
+CREATE OR REPLACE FUNCTION slipstream.list_possible_nans(tree text) RETURNS SETOF bytea LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN matched[1] ~ ' :constlen -1 ' THEN slipstream.clear_type_oid(type_oid, substr(content, 5)) ELSE content END
+    FROM regexp_matches(tree, format(':consttype (?:%s|[0-9]{5,}) [^][}]*[[][^]]*', array_to_string(slipstream.list_float_types()::oid[], '|')), 'g') matched,
+        CAST(split_part(matched[1], ' ', 2) AS oid) type_oid, split_part(matched[1], '[', 2) numbers, slipstream.decode_constant(numbers) content
+    WHERE numbers ~ ' (-[0-9]+|12[89]|1[3-9][0-9]|2[0-9][0-9]) (127|-1|255) '
+      AND (type_oid::bigint, encode(content, 'hex')) NOT IN ((700, '0000c07f00000000'), (701, '000000000000f87f'))
+$$;
