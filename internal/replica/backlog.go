@@ -29,25 +29,41 @@ const (
 	maxRunningBacklogs = 2
 )
 
-// queuedBacklog is the backlog of the tables whose schema.Table.Reason is reason.
+// backlogKey identifies a backlog. That of a slow table is its own, because another catch-up from that position can be running or have failed.
+type backlogKey struct {
+	position  change.Position
+	slowTable change.TableID
+}
+
+// getBacklogKey returns the key of the backlog that the table waits for. That of a table which is not catching up matches no backlog.
+func getBacklogKey(table tablestate.Table) backlogKey {
+	if table.Cause == tablestate.CauseSlowCatchUp {
+		return backlogKey{table.CatchUpFrom, table.ID}
+	}
+	return backlogKey{position: table.CatchUpFrom}
+}
+
 type queuedBacklog struct {
 	apply.Backlog
-	reason string
+	// slowTable is 0 for the backlog of a large transaction.
+	slowTable change.TableID
 }
+
+func (b queuedBacklog) getKey() backlogKey { return backlogKey{b.Position, b.slowTable} }
 
 // backlogQueue passes backlogs from the engine to the table copier. A table whose backlog is lost is copied instead.
 type backlogQueue struct {
 	mutex    sync.Mutex
 	backlogs []queuedBacklog
-	// unfinished has the reasons of the queued and of the running backlogs.
-	unfinished []string
+	// unfinished has the keys of the queued and of the running backlogs.
+	unfinished []backlogKey
 	added      notify.Signal
 }
 
 func (q *backlogQueue) addBacklog(backlog queuedBacklog) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.reason)
+	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.getKey())
 	q.added.Broadcast()
 }
 
@@ -68,7 +84,7 @@ func (q *backlogQueue) finishBacklog(backlog queuedBacklog) {
 	backlog.Close()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := slices.Index(q.unfinished, backlog.reason)
+	index := slices.Index(q.unfinished, backlog.getKey())
 	q.unfinished = slices.Delete(q.unfinished, index, index+1)
 }
 
@@ -76,7 +92,7 @@ func (q *backlogQueue) finishBacklog(backlog queuedBacklog) {
 func (q *backlogQueue) hasBacklog(table tablestate.Table) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.Contains(q.unfinished, table.Reason)
+	return slices.Contains(q.unfinished, getBacklogKey(table))
 }
 
 // discardBacklogs follows the end of the engine and of the copier.
@@ -88,7 +104,7 @@ func (q *backlogQueue) discardBacklogs() {
 
 // acceptBacklog is apply.Config.OnBacklog.
 func (c *tableCopier) acceptBacklog(backlog apply.Backlog) {
-	c.backlogs.addBacklog(queuedBacklog{backlog, schema.FormatCatchUpReason(backlog.Position)})
+	c.backlogs.addBacklog(queuedBacklog{Backlog: backlog})
 }
 
 // applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like run.
@@ -113,7 +129,7 @@ func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
 func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
 	startTime := time.Now()
 	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
-	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return table.Reason != backlog.reason }); len(tables) == 0 {
+	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return getBacklogKey(table) != backlog.getKey() }); len(tables) == 0 {
 		return err
 	}
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
@@ -137,7 +153,7 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 		return err
 	}
 	// A slow table that rejoined the engine before its slow commit would stall it again.
-	for backlog.reason != schema.FormatCatchUpReason(backlog.Position) && !c.hasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
+	for backlog.slowTable != 0 && !c.hasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
 		if !notify.Sleep(ctx, tableStatePollPeriod) {
 			return ctx.Err()
 		}

@@ -25,10 +25,7 @@ import (
 	"slipstream/internal/verify"
 )
 
-const (
-	resyncPollPeriod = 100 * time.Millisecond
-	resyncReason     = "an operator ran slipstream resync"
-)
+const resyncPollPeriod = 100 * time.Millisecond
 
 // newOperatorHandlers returns the admin endpoints that act on the replica.
 func (n *node) newOperatorHandlers() map[string]http.Handler {
@@ -225,5 +222,6 @@ func requestCopies(ctx context.Context, conn *pgx.Conn, tables []tablestate.Tabl
 		}
 		ids = append(ids, table.ID)
 	}
-	return tablestate.RequestCopies(ctx, conn, ids, resyncReason)
+	_, err := tablestate.RequestCopies(ctx, conn, tablestate.CopyRequest{Cause: tablestate.CauseResync}, ids...)
+	return err
 }

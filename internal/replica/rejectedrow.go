@@ -137,7 +137,7 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position, s.config.Schema)
 		if needsCatchUp {
 			copier.backlogs.addBacklog(queuedBacklog{
-				apply.Backlog{History: start.History, Position: start.Position, Close: func() {}}, schema.FormatSlowTableReason(start.Position, rejected.Table),
+				apply.Backlog{History: start.History, Position: start.Position, Close: func() {}}, rejected.Table,
 			})
 		}
 		if err == nil {

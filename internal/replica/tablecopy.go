@@ -239,7 +239,7 @@ func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]t
 	earlier = slices.DeleteFunc(earlier, c.backlogs.hasBacklog)
 	tables, err := c.listUnclaimedTables(ctx, conn)
 	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
-		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other tablestate.Table) bool { return other.Reason == table.Reason })
+		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other tablestate.Table) bool { return getBacklogKey(other) == getBacklogKey(table) })
 	}), err
 }
 
@@ -358,7 +358,7 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 	}
 	config.FilterByLog = c.newAuxiliaryRelayConfig("table copy").ListUnchangedTables
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
-	if !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return table.Reason == resyncReason }) {
+	if !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return table.Cause.NeedsPrimary() }) {
 		config.ListPeers = func(ctx context.Context) []string { return c.listPeers(ctx, hold.History) }
 		// GetCommitted can still precede the schema change that made the copy necessary.
 		if err := c.leader.runBetweenCommits(ctx, func(position change.Position) error {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestExtensionFunctionThatNeedsSearchPath(t *testing.T) {
@@ -25,7 +26,7 @@ func TestFailuresAreRetriedOnceExtensionTableIsReady(t *testing.T) {
 	const failure = "Cannot find SRID (4269) in spatial_ref_sys"
 	pgtest.Exec(t, p.store, `DROP INDEX public.projected; CREATE OR REPLACE VIEW public.located AS SELECT 1 WHERE slipstream.refuse('placeholder');
 		UPDATE slipstream.object SET error = '`+failure+`' WHERE definition ->> 'name' IN ('projected', 'located')`)
-	p.must(session{p.store}.refuseTable(t.Context(), p.getTable("depot").ID, failure))
+	p.must(session{p.store}.refuseTable(t.Context(), p.getTable("depot").ID, tablestate.CauseValue, failure))
 	stopMaintenance := p.startMaintenance()
 	p.waitForStore(`SELECT to_regclass('public.projected') IS NOT NULL AND EXISTS (SELECT FROM slipstream.table_state WHERE state = 'copying')
 		AND EXISTS (SELECT FROM slipstream.object WHERE slipstream.is_unchecked(class, definition))`)

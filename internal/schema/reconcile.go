@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 )
 
 // Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
@@ -140,7 +141,7 @@ type tableChange struct {
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
 	// status, unless it is zero, is the result of loadStatus.
-	status tableStatus
+	status tablestate.Status
 }
 
 func newReconciler(store *pgx.Conn, options Options) *reconciler {

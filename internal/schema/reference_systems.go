@@ -45,7 +45,7 @@ func (s session) discardReferenceSystemUsers(ctx context.Context) error {
 	}
 	ids, err := newReconciler(s.conn, Options{}).listTablesByExpression(ctx, "slipstream.uses_reference_systems(adbin::text)")
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = tablestate.RequestCopy(ctx, s.conn, change.TableID(ids[index]), outdatedValuesReason)
+		err = tablestate.RequestCopy(ctx, s.conn, change.TableID(ids[index]), tablestate.CauseOutdatedValues, "")
 	}
 	return cmp.Or(err, s.setReferenceSystemTrigger(ctx, false))
 }

@@ -130,9 +130,9 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	p.run("CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)")
 	checkError(t, beforeCreation, "SELECT * FROM fresh", "40001")
 
-	p.must(tablestate.RequestCopy(ctx, p.store, p.getTable("t").ID, "first request"))
+	p.must(tablestate.RequestCopy(ctx, p.store, p.getTable("t").ID, tablestate.CauseResync, ""))
 	outdated := p.getTable("t")
-	p.must(tablestate.RequestCopy(ctx, p.store, outdated.ID, "a row is missing"))
+	p.must(tablestate.RequestCopy(ctx, p.store, outdated.ID, tablestate.CauseRejectedRow, "a row is missing"))
 	if err := tablestate.MarkReady(ctx, p.store, outdated.ID, outdated.Generation); !errors.Is(err, tablestate.ErrOutdatedCopy) {
 		t.Errorf("MarkReady of an old generation: %v, expected ErrOutdatedCopy", err)
 	}

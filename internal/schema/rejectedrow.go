@@ -53,10 +53,7 @@ func IsPartitionViolation(err error) bool {
 	return ok && serverError.Routine == "ExecPartitionCheckEmitError"
 }
 
-// PartitionViolationPrefix starts the reason of a partition after such an error. slipstream.list_misrouting_tables matches it.
-const PartitionViolationPrefix = "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "
-
-// guardMisroutingTables makes reads of such a partition's ancestors fail until it is ready, dropped or detached.
+// guardMisroutingTables makes the ancestors of a partition with tablestate.CausePartitionViolation unreadable until it is ready, dropped or detached.
 func (s session) guardMisroutingTables(ctx context.Context) error {
 	return s.exec(ctx, `DO $$ DECLARE parent regclass; BEGIN
 		FOR parent IN SELECT DISTINCT parent_oid FROM slipstream.list_misrouting_tables() ORDER BY 1 LOOP
@@ -67,8 +64,8 @@ func (s session) guardMisroutingTables(ctx context.Context) error {
 }
 
 // RefuseTable moves a table to Unreplicated until its next schema change, and empties it.
-func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
-	return session{store}.refuseTable(ctx, id, reason)
+func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, cause tablestate.Cause, detail string) error {
+	return session{store}.refuseTable(ctx, id, cause, detail)
 }
 
 // IgnoreRowFailure is for the result of ANALYZE, which fails if a statistics expression does for a sampled row.
@@ -138,7 +135,8 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 		return s.discardReferenceSystemUsers(ctx)
 	}
 	if IsPartitionViolation(rejected) {
-		return cmp.Or(tablestate.RequestCopy(ctx, s.conn, rejected.Table, PartitionViolationPrefix+rejected.Error()), s.guardMisroutingTables(ctx))
+		err := tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CausePartitionViolation, rejected.Error())
+		return cmp.Or(err, s.guardMisroutingTables(ctx))
 	}
 	reason := rejected.Error()
 	if cause, isServerError := errors.AsType[*pgconn.PgError](rejected); isServerError && !rejected.IsDuplicateKey() {
@@ -146,10 +144,10 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 			return err
 		}
 		if reason = cause.Message; pgclient.IsRejectedEntry(cause) && !pgclient.IsIndexMethodFailure(cause) {
-			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+reason)
+			return s.refuseTable(ctx, rejected.Table, tablestate.CauseValue, "a value is too large for its key index with the store's compression: "+reason)
 		}
 	}
-	return tablestate.RequestCopy(ctx, s.conn, rejected.Table, "a row could not be applied: "+reason)
+	return tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CauseRejectedRow, reason)
 }
 
 // RetireSuspectIndexes is the step of ResolveRejectedRow that concerns indexes. It reports whether it has found one. store is inside a transaction.
@@ -210,19 +208,19 @@ func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID,
 }
 
 // refuseTable moves a table to Unreplicated and empties it. It leaves an unreplicated or unknown table alone.
-func (s session) refuseTable(ctx context.Context, id change.TableID, reason string) error {
-	names, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], `
-		WITH refused AS (
-			UPDATE slipstream.table_state SET state = 'unreplicated', reason = $2, generation = generation + 1
-			WHERE id = $1 AND state <> 'unreplicated' RETURNING store_oid, generation)
-		SELECT store_oid::regclass::text FROM refused, slipstream.install_guard(store_oid, generation)`, uint32(id), reason)
-	if len(names) == 0 {
+func (s session) refuseTable(ctx context.Context, id change.TableID, cause tablestate.Cause, detail string) error {
+	refused, err := tablestate.Record(ctx, s.conn, tablestate.Refusal{Cause: cause, Detail: detail}, id)
+	if len(refused) == 0 {
 		return err
 	}
-	if strings.HasPrefix(reason, PartitionViolationPrefix) {
+	if cause == tablestate.CausePartitionViolation {
 		if err := s.guardMisroutingTables(ctx); err != nil {
 			return err
 		}
 	}
-	return s.exec(ctx, "TRUNCATE ONLY %s", names[0])
+	name, err := s.getRelationName(ctx, refused[0].StoreOID)
+	if err != nil {
+		return err
+	}
+	return s.exec(ctx, "TRUNCATE ONLY %s", name)
 }

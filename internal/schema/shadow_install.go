@@ -17,29 +17,6 @@ import (
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
 const RowIndexPrefix = "slipstream_row_"
 
-// Reasons for Copying.
-const (
-	unloggedRowsReason   = "it was created with rows that were not logged"
-	republishedReason    = "it has just become replicable"
-	refreshedReason      = "it was refreshed"
-	rewrittenReason      = "the primary rewrote it without logging the new rows"
-	omittedRowsReason    = "a transaction wrote many of its rows between two changes of its definition"
-	busyReason           = "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
-	outdatedValuesReason = "a definition that its key or its generated columns depend on has changed"
-	truncatedReason      = "it was truncated during its copy"
-)
-
-// unloggedReasons are those for which a load has the missing rows. None of them replaces busyReason or outdatedValuesReason.
-var unloggedReasons = []string{unloggedRowsReason, republishedReason, refreshedReason, rewrittenReason}
-
-// GeneratedMismatchPrefix starts the Reason of a table that is refused because the store computes other generated values than the primary has.
-const GeneratedMismatchPrefix = "the primary's values of its generated columns"
-
-// FormatCatchUpReason returns the Reason of a table that lacks only what a change.TableAction with this CatchUpFrom has omitted, and later commits.
-func FormatCatchUpReason(position change.Position) string {
-	return tablestate.CatchUpReasonPrefix + position.String()
-}
-
 // ApplyTableAction runs inside the apply transaction, like Apply. It calls prepareTable before it gives a table the files of its shadow table.
 // Whatever it cannot do leaves the table to be copied.
 func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(tablestate.Table) error) error {
@@ -64,7 +41,7 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 		if err != nil {
 			return fmt.Errorf("install the shadow table of %s: %w", i.table.FormatName(), err)
 		} else if failure != "" {
-			return tablestate.RequestCopy(ctx, store, action.Table, "its rows could not be applied before their commit: "+failure)
+			return tablestate.RequestCopy(ctx, store, action.Table, tablestate.CauseShadowFailure, failure)
 		}
 	}
 	if i.hasExchangedFiles {
@@ -76,7 +53,8 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 	if !action.LacksRows && !i.lacksIndexEntries {
 		return nil
 	}
-	return tablestate.RequestCopy(ctx, store, action.Table, choose(action.CatchUpFrom != 0, FormatCatchUpReason(action.CatchUpFrom), omittedRowsReason))
+	_, err = tablestate.RequestCopies(ctx, store, tablestate.CatchUpRequest{From: action.CatchUpFrom}, action.Table)
+	return err
 }
 
 type shadowInstaller struct {
@@ -93,9 +71,7 @@ type shadowInstaller struct {
 
 // completesTable reports whether the action has all that a table which is not ready lacks.
 func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
-	reason := i.table.Reason
-	isUnlogged := i.action.IsLoad && slices.Contains(unloggedReasons, reason)
-	if !i.action.ReplacesRows || i.table.State != tablestate.Copying || !isUnlogged && reason != omittedRowsReason {
+	if !i.action.ReplacesRows || tablestate.Next(i.table.Status, tablestate.Replacement{IsLoad: i.action.IsLoad}).State != tablestate.Ready {
 		return false, nil
 	}
 	// The rows can precede a concurrent change of a label, a row type or a text search object that all descriptions of their transaction follow.
@@ -145,13 +121,10 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 
 // endCopy makes a table ready and empty, and a running copy of it invalid.
 func (i *shadowInstaller) endCopy(ctx context.Context) error {
-	if err := tablestate.RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
+	if _, err := tablestate.Record(ctx, i.conn, tablestate.Replacement{IsLoad: i.action.IsLoad}, i.table.ID); err != nil {
 		return err
 	}
-	if err := i.exec(ctx, "SELECT slipstream.truncate_table(%d); UPDATE slipstream.catalog_version SET version = version + 1", i.table.StoreOID); err != nil {
-		return err
-	}
-	return tablestate.MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)
+	return i.exec(ctx, "SELECT slipstream.truncate_table(%d); UPDATE slipstream.catalog_version SET version = version + 1", i.table.StoreOID)
 }
 
 // exchangeFiles drops the indexes that the shadow table lacks, and RunMaintenance builds them again.

@@ -3,7 +3,6 @@ package schema
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,21 +14,15 @@ import (
 // ErrSlowRows is the cause of a RejectedRowError for rows that all other tables have waited too long for.
 var ErrSlowRows = errors.New("writing the table's rows exceeded the limit of CPU time inside a commit")
 
-// FormatSlowTableReason returns the Reason of a table that lacks only the commits after position because of ErrSlowRows.
-// It differs from that of any other table, whose catch-up from the same position can be running or have failed.
-func FormatSlowTableReason(position change.Position, id change.TableID) string {
-	return fmt.Sprintf("%s, after slow writes to table %d", FormatCatchUpReason(position), id)
-}
-
 // suspendSlowTable lets a table catch up from the store's position, and reports whether it can. It is copied
 // instead if the commit at that position has pending changes, which it would miss.
 func (s session) suspendSlowTable(ctx context.Context, id change.TableID, position change.Position) (canCatchUp bool, err error) {
-	canCatchUp, err = pgclient.QueryValue[bool](ctx, s.conn,
-		"SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND state = 'ready') AND NOT EXISTS (SELECT FROM slipstream.pending)", uint32(id))
+	hasPendingChanges, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT EXISTS (SELECT FROM slipstream.pending)")
 	if err != nil {
 		return false, err
 	}
-	if err := tablestate.RequestCopy(ctx, s.conn, id, choose(canCatchUp, FormatSlowTableReason(position, id), ErrSlowRows.Error())); err != nil {
+	requested, err := tablestate.RequestCopies(ctx, s.conn, tablestate.CatchUpRequest{From: choose(hasPendingChanges, 0, position), IsSlow: true}, id)
+	if err != nil {
 		return false, err
 	}
 	// The row index of a large keyless table can lack newer columns. The catch-up builds a complete one.
@@ -38,5 +31,5 @@ func (s session) suspendSlowTable(ctx context.Context, id change.TableID, positi
 	if len(rowIndexes) > 0 {
 		err = s.retireIndex(ctx, rowIndexes[0])
 	}
-	return canCatchUp, err
+	return len(requested) > 0 && requested[0].IsCatchingUp(), err
 }

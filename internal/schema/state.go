@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,23 +14,15 @@ import (
 	"slipstream/internal/schema/tablestate"
 )
 
-// tableStatus is the part of a row of slipstream.table_state that descriptions do not determine.
-type tableStatus struct {
-	State      tablestate.State
-	Reason     string
-	Generation int64
-}
-
 // loadStatus returns the zero value for a new table.
-func (r *reconciler) loadStatus(ctx context.Context, table *object) (tableStatus, error) {
+func (r *reconciler) loadStatus(ctx context.Context, table *object) (tablestate.Status, error) {
 	touched := r.touchTable(table.OID)
-	if touched.status == (tableStatus{}) && table.previous != nil {
-		rows, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
-			"SELECT state, reason, generation FROM slipstream.table_state WHERE id = $1 FOR UPDATE", table.OID)
-		if len(rows) == 0 {
-			return tableStatus{}, err
+	if touched.status == (tablestate.Status{}) && table.previous != nil {
+		locked, err := tablestate.LockTables(ctx, r.conn, change.TableID(table.OID))
+		if len(locked) == 0 {
+			return tablestate.Status{}, err
 		}
-		touched.status = rows[0]
+		touched.status = locked[0].Status
 	}
 	return touched.status, nil
 }
@@ -164,17 +155,27 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 	return parts, err
 }
 
-// findRefusal returns why the relation cannot be replicated, or "".
-func (p *tableParts) findRefusal(table *object, isSelected bool) string {
+// findRefusal returns the zero value if the relation can be replicated.
+func (p *tableParts) findRefusal(table *object, isSelected bool) tablestate.Refusal {
 	switch {
 	case table.Kind == description.KindSequence:
-		return "sequence values are not replicated"
+		return tablestate.Refusal{Cause: tablestate.CauseSequence}
 	case table.isLeaf() && !isSelected:
-		return "this replica's table patterns exclude it"
+		return tablestate.Refusal{Cause: tablestate.CauseExcluded}
 	case table.isLeaf() && p.replication == nil:
-		return "the primary has not published it"
+		return tablestate.Refusal{Cause: tablestate.CauseUnpublished}
 	case table.isLeaf() && p.replication.Reason != "":
-		return p.replication.Reason
+		return tablestate.Refusal{Cause: tablestate.CauseIneligible, Detail: p.replication.Reason}
+	}
+	if failure := p.findDefinitionFailure(table); failure != "" {
+		return tablestate.Refusal{Cause: tablestate.CauseDefinition, Detail: failure}
+	}
+	return tablestate.Refusal{}
+}
+
+// findDefinitionFailure returns why the store lacks a part of the published relation, or "".
+func (p *tableParts) findDefinitionFailure(table *object) string {
+	switch {
 	case table.failure != "":
 		return table.failure
 	case p.hasInvalidName:
@@ -202,44 +203,18 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 	return ""
 }
 
-// decideStatus returns the table's next state and reason.
-func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus) (tablestate.State, string) {
+// decideStatus returns the status that follows this reconciliation.
+func (r *reconciler) decideStatus(table *object, refusal tablestate.Refusal, old tablestate.Status) tablestate.Status {
 	touched := r.tables[table.OID]
-	switch {
-	case refusal != "":
-		return tablestate.Unreplicated, refusal
-	case table.isLeaf() && touched.isBusy:
-		return tablestate.Copying, busyReason
-	case table.isLeaf() && touched.hasOutdatedValues:
-		return tablestate.Copying, outdatedValuesReason
-	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
-		return tablestate.Copying, "the store has rejected one of its rows"
-	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
-		return tablestate.Ready, ""
-	case r.isSeeding:
-		return tablestate.Copying, "the peer that seeded this replica lacked its rows"
-	case old.State == tablestate.Copying && (old.Reason == busyReason || old.Reason == outdatedValuesReason):
-		return old.State, old.Reason // With one of the next reasons, a load would cancel the copy.
-	case old.State == tablestate.Unreplicated && strings.HasPrefix(old.Reason, GeneratedMismatchPrefix):
-		return tablestate.Copying, outdatedValuesReason
-	case strings.HasPrefix(old.Reason, PartitionViolationPrefix):
-		return tablestate.Copying, old.Reason // Its ancestors stay refused during the copy.
-	case old.State == "":
-		return tablestate.Copying, unloggedRowsReason
-	case table.Kind == description.KindMaterializedView && touched.isRepublished:
-		return tablestate.Copying, refreshedReason
-	case old.State == tablestate.Unreplicated && r.isStarting(): // An open transaction can have rows whose busyReason was ignored.
-		return tablestate.Copying, "it has become replicable at this replica's start"
-	case old.State == tablestate.Unreplicated, touched.isRepublished:
-		return tablestate.Copying, republishedReason
-	case touched.isWrittenByScript:
-		return tablestate.Copying, "an extension's script wrote it"
-	case touched.isRewritten:
-		return tablestate.Copying, rewrittenReason
-	case touched.isAltered && strings.HasPrefix(old.Reason, tablestate.CatchUpReasonPrefix):
-		return tablestate.Copying, omittedRowsReason
-	}
-	return old.State, old.Reason
+	return tablestate.Next(old, tablestate.Reconciliation{
+		Refusal: refusal, IsLeaf: table.isLeaf(), IsMaterializedView: table.Kind == description.KindMaterializedView,
+		IsSeeding: r.isSeeding, IsStarting: r.isStarting(), IsAlwaysCopied: slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)),
+		Changes: tablestate.Changes{
+			IsEmpty: touched.isEmpty, IsAbsent: touched.isAbsent, HasUnreliableLog: touched.isBusy, IsAltered: touched.isAltered,
+			IsRewritten: touched.isRewritten, IsRepublished: touched.isRepublished, IsWrittenByScript: touched.isWrittenByScript,
+			HasOutdatedValues: touched.hasOutdatedValues,
+		},
+	})
 }
 
 // reconcileTable brings a table's defaults, indexes, state and guard up to date.
@@ -272,18 +247,14 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 		if err := r.reconcileDefaults(ctx, table, name, parts.columns); err != nil {
 			return err
 		}
-		state, _ := r.decideStatus(table, parts.findRefusal(table, isSelected), old)
+		state := r.decideStatus(table, parts.findRefusal(table, isSelected), old).State
 		isPlanned := r.isSeeding && table.isLeaf() && state == tablestate.Ready
 		if err := r.reconcileIndexes(ctx, table, name, parts.indexes, parts.keyIndex, isPlanned); err != nil {
 			return err
 		}
 	}
-	status, touched := old, r.tables[table.OID]
-	status.State, status.Reason = r.decideStatus(table, parts.findRefusal(table, isSelected), old)
-	isRestarted := status.State != old.State || status.State == tablestate.Copying && (touched.isAltered || touched.isRepublished || touched.isBusy || touched.hasOutdatedValues) || touched.isEmpty
-	if isRestarted {
-		status.Generation++
-	}
+	status := r.decideStatus(table, parts.findRefusal(table, isSelected), old)
+	isRestarted := status.Generation != old.Generation
 	if isRestarted && table.isLeaf() && (old.State == tablestate.Ready || old.State == tablestate.Copying) {
 		if err := r.excludeReaders(ctx, table); err != nil {
 			return err
@@ -319,7 +290,7 @@ func describeRows(columns []*object, key []int64) (names, keyNames []string, _ c
 	return names, keyNames, change.HashLayout(names, typeOIDs)
 }
 
-func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableParts, isSelected bool, status tableStatus) error {
+func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableParts, isSelected bool, status tablestate.Status) error {
 	var key []int64
 	if parts.keyIndex != nil {
 		key = parts.keyIndex.Key
@@ -327,11 +298,12 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 	r.tables[table.OID].status = status
 	names, keyNames, layout := describeRows(parts.columns, key)
 	_, err := r.conn.Exec(ctx, `
-		INSERT INTO slipstream.table_state AS t (id, store_oid, is_leaf, is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
-		VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0, $12)
-		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
-			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12)`,
+		INSERT INTO slipstream.table_state AS t (id, store_oid, is_leaf, is_selected, state, reason, generation, layout, columns, key_columns,
+			revision, row_check, cause, catch_up_from)
+		VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0, $12, $13, $14)
+		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check, cause, catch_up_from)
+			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12, $13, $14)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.Encode())
+		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.Encode(), status.Cause, int64(status.CatchUpFrom))
 	return err
 }

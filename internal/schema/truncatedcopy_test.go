@@ -13,8 +13,8 @@ func TestOnlyALaterTransactionEndsACopyWithAReplacedReason(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE item (id int PRIMARY KEY)")
 	id := p.loadTables()[0].ID
-	p.must(tablestate.RequestCopy(t.Context(), p.store, id, busyReason))
-	p.must(tablestate.RequestCopy(t.Context(), p.store, id, "an operator ran slipstream resync"))
+	p.must(tablestate.RequestCopy(t.Context(), p.store, id, tablestate.CauseUnreliableLog, ""))
+	p.must(tablestate.RequestCopy(t.Context(), p.store, id, tablestate.CauseResync, ""))
 	for index, expected := range []tablestate.State{tablestate.Copying, tablestate.Ready} {
 		pgtest.Exec(t, p.store, "BEGIN")
 		for range 2 {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -58,6 +58,5 @@ func (l *loader) checkGeneratedValues(ctx context.Context, store *pgx.Conn, tabl
 	if sum == table.generatedSum.Load() {
 		return nil
 	}
-	return l.refuseTable(ctx, store, table.Table, fmt.Sprintf(schema.GeneratedMismatchPrefix+" (%s) are not those that their expressions give now; "+
-		"update the columns that they are computed from, and then run slipstream resync", strings.Join(table.GeneratedColumns, ", ")))
+	return l.refuseTable(ctx, store, table.Table, tablestate.CauseGeneratedMismatch, strings.Join(table.GeneratedColumns, ", "))
 }

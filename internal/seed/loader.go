@@ -278,7 +278,7 @@ func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx
 	}
 	if err := table.runUnlessChanged(func() error {
 		if table.hasNaNPoint.Load() {
-			return l.refuseTable(ctx, store, table.Table, nanPointReason)
+			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, nanPointReason)
 		}
 		return l.checkGeneratedValues(ctx, store, table)
 	}); err != nil {
@@ -324,9 +324,9 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	case err == nil:
 		return nil
 	case pgclient.IsOversizedRow(err):
-		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
+		return l.refuseTable(ctx, store, table, tablestate.CauseValue, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
-		return l.refuseTable(ctx, store, table, schema.PartitionViolationPrefix+err.Error())
+		return l.refuseTable(ctx, store, table, tablestate.CausePartitionViolation, err.Error())
 	case !isRejectedValue(err) && !isUnsendableValue(err) && !errors.Is(err, scan.ErrTableUnreadable) || !l.isFromPrimary:
 		return err // The attempt after a peer's failure reads the primary.
 	}
@@ -335,12 +335,12 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return err
 	}
 	if isRejectedValue(err) {
-		return l.refuseTable(ctx, store, table, "PostgreSQL cannot receive one of its values: "+err.Error())
+		return l.refuseTable(ctx, store, table, tablestate.CauseValue, "PostgreSQL cannot receive one of its values: "+err.Error())
 	}
 	if errors.Is(err, scan.ErrTableUnreadable) {
-		return l.refuseTable(ctx, store, table, err.Error()+"; correct that, and then run slipstream resync")
+		return l.refuseTable(ctx, store, table, tablestate.CauseValue, err.Error()+"; correct that, and then run slipstream resync")
 	}
-	return l.refuseTable(ctx, store, table, "the primary cannot send its rows: "+err.Error())
+	return l.refuseTable(ctx, store, table, tablestate.CauseValue, "the primary cannot send its rows: "+err.Error())
 }
 
 // isRejectedValue reports whether a receive function or an index's expression may be the cause of err.
@@ -380,9 +380,10 @@ func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, s
 }
 
 // refuseTable makes the table unreplicated, and returns scan.ErrTableChanged to end its copy.
-func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.Table, reason string) error {
-	l.config.Logger.Warn("a table cannot be copied", "table", table.FormatName(), "reason", reason)
-	return cmp.Or(l.writeTable(ctx, store, table, func(target copyTarget) error { return schema.RefuseTable(ctx, target.conn, table.ID, reason) }), scan.ErrTableChanged)
+func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.Table, cause tablestate.Cause, detail string) error {
+	l.config.Logger.Warn("a table cannot be copied", "table", table.FormatName(), "reason", cause.Describe(detail))
+	refuse := func(target copyTarget) error { return schema.RefuseTable(ctx, target.conn, table.ID, cause, detail) }
+	return cmp.Or(l.writeTable(ctx, store, table, refuse), scan.ErrTableChanged)
 }
 
 func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) error {

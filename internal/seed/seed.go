@@ -215,7 +215,7 @@ func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []t
 	}
 	for _, table := range changed {
 		config.Logger.Info("the table changed during the seed and will be copied again", "schema", table.Schema, "table", table.Name)
-		if err := tablestate.RequestCopy(ctx, store, table.ID, "it was truncated or altered during the seed"); err != nil {
+		if err := tablestate.RequestCopy(ctx, store, table.ID, tablestate.CauseChangedDuringSeed, ""); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
 	writer := c.ConnectPrimary(t)
 	pgtest.Exec(t, writer, "BEGIN; INSERT INTO written VALUES (1)")
 	id := pgtest.QueryValue[uint32](t, writer, "SELECT 'written'::regclass::oid")
-	if err := tablestate.RequestCopy(t.Context(), store, change.TableID(id), "the test has requested it"); err != nil {
+	if err := tablestate.RequestCopy(t.Context(), store, change.TableID(id), tablestate.CauseResync, ""); err != nil {
 		t.Fatal(err)
 	}
 	waitForReplica(t, c.ConnectPrimary(t), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid')")

@@ -1,19 +1,10 @@
 package tablestate
 
 import (
-	"strings"
-
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
 )
-
-const (
-	CatchUpReasonPrefix = "it is catching up with the large transaction at "
-)
-
-// IsCatchingUp reports whether the table's Reason is a result of FormatCatchUpReason.
-func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, CatchUpReasonPrefix) }
 
 // State says whether the store holds a table's rows.
 type State string
@@ -39,11 +30,7 @@ type Table struct {
 	// KeyColumns have a unique index on the store. They are empty for a keyless table under
 	// REPLICA IDENTITY FULL.
 	KeyColumns []string
-	State      State
-	// Reason says why State is not Ready.
-	Reason string
-	// Generation increases whenever a running copy of the table becomes invalid.
-	Generation int64
+	Status
 	// Revision increases whenever the table's name, columns or key, or the name of a type, may have changed.
 	Revision int64
 	// RowCheck is nil if the store computes the primary's generated values for every row.

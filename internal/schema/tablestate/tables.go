@@ -2,7 +2,6 @@ package tablestate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -42,9 +41,10 @@ func HasCopyingTable(ctx context.Context, store *pgx.Conn) (bool, error) {
 
 func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
 	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[Table], `
-		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision,
-			pg_catalog.to_json(table_state) -> 'row_check' -- A peer of an earlier release lacks this column.
-		FROM slipstream.table_state,
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns,
+			state, coalesce(newer.cause, ''), coalesce(newer.catch_up_from, 0), reason, generation, revision, newer.row_check
+		FROM slipstream.table_state, -- A peer of an earlier release, and a store before its migration, lack the newer columns.
+			pg_catalog.json_to_record(pg_catalog.to_json(table_state)) AS newer(cause text, catch_up_from bigint, row_check json),
 			LATERAL (SELECT relname, relnamespace FROM pg_catalog.pg_class WHERE oid = store_oid OFFSET 0) c,
 			LATERAL (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace OFFSET 0) n
 		WHERE is_leaf AND `+condition+" ORDER BY 1", arguments...)
@@ -52,45 +52,6 @@ func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, 
 		return nil, fmt.Errorf("load the store's tables: %w", err)
 	}
 	return tables, nil
-}
-
-// RequestCopy moves a table to Copying, or restarts its copy. From its commit on, no snapshot
-// can plan a read of the table before MarkReady. It leaves an unreplicated or unknown table alone.
-func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
-	return RequestCopies(ctx, store, []change.TableID{id}, reason)
-}
-
-// RequestCopies is RequestCopy for several tables. Beside apply, it must be the last statement of its transaction.
-func RequestCopies(ctx context.Context, store *pgx.Conn, ids []change.TableID, reason string) error {
-	_, err := store.Exec(ctx, `
-		WITH requested AS (
-			UPDATE slipstream.table_state SET state = 'copying', reason = $2, generation = generation + 1
-			WHERE id = ANY ($1) AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation),
-		-- This runs last, and tells the gateway of an unreadable partition. A wait for apply's lock could deadlock.
-		announced AS (UPDATE slipstream.catalog_version SET version = version + 1 WHERE CASE
-			WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid IN (SELECT store_oid FROM requested)) THEN EXISTS (SELECT FROM slipstream.catalog_version FOR UPDATE SKIP LOCKED) END)
-		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, ids, reason)
-	if err != nil {
-		return fmt.Errorf("request a copy of tables %d: %w", ids, err)
-	}
-	return nil
-}
-
-// ErrOutdatedCopy is wrapped by MarkReady if the table has changed since its copy began.
-var ErrOutdatedCopy = errors.New("the copy is outdated")
-
-// MarkReady moves a table from Copying to Ready. Snapshots that do not include its commit
-// still refuse to read the table, so it needs no barrier.
-func MarkReady(ctx context.Context, store *pgx.Conn, id change.TableID, generation int64) error {
-	result, err := store.Exec(ctx, `UPDATE slipstream.table_state SET state = 'ready', reason = ''
-		WHERE id = $1 AND generation = $2 AND state = 'copying'`, uint32(id), generation)
-	if err == nil && result.RowsAffected() == 0 {
-		err = ErrOutdatedCopy
-	}
-	if err != nil {
-		return fmt.Errorf("mark generation %d of table %d as ready: %w", generation, id, err)
-	}
-	return nil
 }
 
 // ListProblems says which objects other than tables are not replicated, and why.

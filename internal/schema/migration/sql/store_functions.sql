@@ -27,10 +27,10 @@ BEGIN
     PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', reason, false);
 END $$;
 
--- The ancestors of each partition that lacks its rows for PartitionViolationPrefix (rejectedrow.go). Pruning can skip that partition's own guard.
+-- The ancestors of each partition that lacks its rows for tablestate.CausePartitionViolation. Pruning can skip that partition's own guard.
 CREATE OR REPLACE FUNCTION slipstream.list_misrouting_tables() RETURNS TABLE (parent_oid oid, violation text) LANGUAGE sql STABLE AS $$
     SELECT relid::oid, reason FROM slipstream.table_state, pg_partition_ancestors(store_oid)
-    WHERE is_leaf AND state <> 'ready' AND starts_with(reason, 'this replica assigns a row to another partition') AND relid <> store_oid
+    WHERE is_leaf AND state <> 'ready' AND cause = 'partition_violation' AND relid <> store_oid
 $$;
 
 -- A guard is an extended statistics object on a call of this function. The planner folds the
