@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/gateway"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
+	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/migration"
@@ -42,13 +43,13 @@ const (
 // runApply applies the log to the running store and copies tables, until something fails.
 // A rejected row ends only the engine, so that it does not cost the copies and catch-ups of other tables.
 func (s *supervisor) runApply(ctx context.Context, database string, descriptionEnd change.Position) error {
-	copier := &tableCopier{node: s.node, database: database, smallCopyRequests: make(chan struct{}, 1)}
-	defer copier.backlogs.discardBacklogs()
+	copier := s.newSynchronizer(database)
+	defer copier.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return copier.run(ctx) })
+	group.Go(func() error { return copier.Run(ctx) })
 	group.Go(func() error {
 		for isResumed := false; ; isResumed = true {
-			err := s.runEngine(ctx, copier, descriptionEnd, isResumed)
+			err := s.runEngine(ctx, copier, database, descriptionEnd, isResumed)
 			isStoreIntact := !store.IsEnvironmentFault(err) && !store.IsDamaged(err) && !errors.Is(err, description.ErrReseed) && !store.IsDiskFull(err) && !s.isDiskFull()
 			if ctx.Err() != nil || !isStoreIntact || !s.recordRejectedRow(err) {
 				return err
@@ -59,8 +60,7 @@ func (s *supervisor) runApply(ctx context.Context, database string, descriptionE
 }
 
 // runEngine recovers the running store and applies the log to it until something fails. With isResumed, copier may be using the store.
-func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descriptionEnd change.Position, isResumed bool) error {
-	database := copier.database
+func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchronizer, database string, descriptionEnd change.Position, isResumed bool) error {
 	// Its files are unlinked, so a clean-up of empty directories can have removed it.
 	if err := os.MkdirAll(s.getSpillDirectory(), 0o700); err != nil {
 		return err
@@ -105,7 +105,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 			"write base images": func(conn *pgx.Conn) error {
 				return s.medium.WriteImages(ctx, conn, &s.counters.Changes, s.fileGuard.VerifyFiles)
 			},
-			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.watchTableStates(ctx, conn) },
+			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.WatchTableStates(ctx, conn) },
 			"follow the relay's source":               func(conn *pgx.Conn) error { return s.followRelaySource(ctx, conn, engine) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
@@ -117,16 +117,16 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 			group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
 		}
 		group.Go(func() error { return s.runMaintenance(ctx) })
-		copier.leader.setEngine(engine)
+		copier.SetEngine(engine)
 	}
 	engine = apply.New(apply.Config{
 		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog, ReplayEnd: replayEnd,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.AcceptBacklog, ReplayEnd: replayEnd,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 		SetUpStore: func(ctx context.Context) error {
-			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, start, copier) }); err != nil {
+			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database, start, copier) }); err != nil {
 				return setUpError{err}
 			}
 			s.setUpFailureCount = 0
@@ -178,8 +178,7 @@ type setUpError struct{ error }
 func (e setUpError) Unwrap() error { return e.error }
 
 // setUpStore does what needs the locks of undecided work, and has to precede any further change of the store.
-func (s *supervisor) setUpStore(ctx context.Context, start commit.Decision, copier *tableCopier) error {
-	database := copier.database
+func (s *supervisor) setUpStore(ctx context.Context, database string, start commit.Decision, copier *tablesync.Synchronizer) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
@@ -191,7 +190,7 @@ func (s *supervisor) setUpStore(ctx context.Context, start commit.Decision, copi
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}
-	if err := s.resolveRejectedRow(ctx, start, copier); err != nil {
+	if err := s.resolveRejectedRow(ctx, database, start, copier); err != nil {
 		return err
 	}
 	return s.openDatabase(ctx, database)

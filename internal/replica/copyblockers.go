@@ -19,18 +19,8 @@ func (n *node) connectForCopy(ctx context.Context, database string) (*pgx.Conn, 
 	return store.ConnectForCopy(ctx, n.server, database)
 }
 
-// useCopyConnection is useDatabase with a connection of store.ConnectForCopy.
-func (n *node) useCopyConnection(ctx context.Context, database string, use func(*pgx.Conn) error) error {
-	conn, err := n.connectForCopy(ctx, database)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return use(conn)
-}
-
-// runWithLockPriority is useCopyConnection, and meanwhile ends each store.CopyBlocker. Otherwise one idle reader
-// would keep a table unreadable for all others.
+// runWithLockPriority calls run with a connection of store.ConnectForCopy, and meanwhile ends each store.CopyBlocker.
+// Otherwise one idle reader would keep a table unreadable for all others.
 func (n *node) runWithLockPriority(ctx context.Context, database string, run func(*pgx.Conn) error) error {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
@@ -42,7 +32,12 @@ func (n *node) runWithLockPriority(ctx context.Context, database string, run fun
 			_ = n.runHousekeeping(monitorCtx, database, "end the sessions that block a table copy", func(conn *pgx.Conn) error { return n.endCopyBlockers(monitorCtx, conn) })
 		}
 	})
-	return n.useCopyConnection(ctx, database, run)
+	conn, err := n.connectForCopy(ctx, database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return run(conn)
 }
 
 func (n *node) endCopyBlockers(ctx context.Context, conn *pgx.Conn) error {

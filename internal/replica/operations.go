@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/operator"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
+	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
@@ -140,10 +141,10 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 				if engine == nil {
 					return n.describeState()
 				}
-				if err := waitUntilCommitted(ctx, engine, minimum, positionTimeout); err != nil {
+				if err := tablesync.WaitUntilCommitted(ctx, engine, minimum, tablesync.PositionTimeout); err != nil {
 					return err
 				}
-				return runBetweenCommits(engine, func(position change.Position) error { export(position); return nil })
+				return tablesync.RunBetweenCommits(engine, func(position change.Position) error { export(position); return nil })
 			})
 		},
 	})
@@ -160,9 +161,9 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	}
 	defer primary.Close(conn)
 	var tables []tablestate.Table
-	if err := runBetweenCommits(engine, func(change.Position) error {
+	if err := tablesync.RunBetweenCommits(engine, func(change.Position) error {
 		defer n.medium.RequireImage() // The log does not have the request.
-		return changeTableStates(ctx, conn, func() (err error) {
+		return tablesync.ChangeTableStates(ctx, conn, func() (err error) {
 			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
 				return err
 			}
@@ -174,9 +175,8 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	}); err != nil {
 		return response, err
 	}
-	response.Tables = listTableNames(tables)
+	response.Tables = tablestate.FormatNames(tables)
 	n.logger.Info("an operator has requested a table copy", "tables", response.Tables)
-	n.requestTableCopy()
 
 	for ; ; time.Sleep(resyncPollPeriod) {
 		present, err := tablestate.LoadTables(ctx, conn)
@@ -187,7 +187,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 			return response, err
 		} else if isComplete {
 			// The handover's snapshot is published before the engine serves another request. An older image would bring back the old rows.
-			if err := runBetweenCommits(engine, func(change.Position) error { return nil }); err != nil || !n.medium.IsImageRequired() {
+			if err := tablesync.RunBetweenCommits(engine, func(change.Position) error { return nil }); err != nil || !n.medium.IsImageRequired() {
 				return response, err
 			}
 		}

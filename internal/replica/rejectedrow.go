@@ -12,12 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
-	"slipstream/internal/apply"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 )
@@ -120,12 +120,12 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 }
 
 // resolveRejectedRow takes the store's latest decision, and the copier of the run of apply that starts from it.
-func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decision, copier *tableCopier) error {
+func (s *supervisor) resolveRejectedRow(ctx context.Context, database string, start commit.Decision, copier *tablesync.Synchronizer) error {
 	rejected := s.rejectedRow.unresolved
 	if rejected == nil {
 		return nil
 	}
-	return s.runWithLockPriority(ctx, copier.database, func(conn *pgx.Conn) error {
+	return s.runWithLockPriority(ctx, database, func(conn *pgx.Conn) error {
 		tables, err := tablestate.LoadTablesByID(ctx, conn, []change.TableID{rejected.Table})
 		if err != nil {
 			return err
@@ -136,9 +136,7 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 		}
 		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position, s.config.Schema)
 		if needsCatchUp {
-			copier.backlogs.addBacklog(queuedBacklog{
-				apply.Backlog{History: start.History, Position: start.Position, Close: func() {}}, rejected.Table,
-			})
+			copier.AcceptSlowTable(rejected.Table, start.History, start.Position)
 		}
 		if err == nil {
 			s.rejectedRow.unresolved = nil

@@ -102,7 +102,6 @@ type node struct {
 	engine       atomic.Pointer[apply.Engine]
 	subscription atomic.Pointer[relay.Subscription]
 
-	tableCopyRequests chan struct{}
 	// verifyMutex is held by a running verification.
 	verifyMutex sync.Mutex
 
@@ -136,7 +135,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	defer directory.KeepFormat()()
-	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
+	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path}
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err
 	}

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"slipstream/internal/apply"
-	"slipstream/internal/apply/stream"
 	"slipstream/internal/datadir"
 	"slipstream/internal/postgres"
+	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/storefiles"
@@ -28,7 +28,7 @@ const (
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
 	// Each table copy and each backlog runs a further Engine. That resumes no stream.
-	catchUpConnections := slotCount * apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers/stream.MaxResumeFactor+1)
+	catchUpConnections := tablesync.CountMaxSessions()
 	applyConnections := apply.CountMaxSessions(config.MaxWorkers, config.WorkersPerTransaction) + catchUpConnections
 	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
 	// Release d656498 could prepare three for each worker that the configuration names.

@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
+	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/schema"
 )
 
@@ -45,10 +46,9 @@ func (n *node) followRelaySource(ctx context.Context, conn *pgx.Conn, engine *ap
 }
 
 func (n *node) reconsiderTables(ctx context.Context, conn *pgx.Conn, engine *apply.Engine, ids []change.TableID) error {
-	defer n.requestTableCopy()
-	return runBetweenCommits(engine, func(change.Position) error {
+	return tablesync.RunBetweenCommits(engine, func(change.Position) error {
 		defer n.medium.RequireImage() // The log does not have the request.
-		return changeTableStates(ctx, conn, func() error {
+		return tablesync.ChangeTableStates(ctx, conn, func() error {
 			for _, id := range ids {
 				if _, err := schema.ReconsiderTable(ctx, conn, id, n.config.Schema); err != nil {
 					return err

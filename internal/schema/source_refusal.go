@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/source/wal/typecheck"
 )
 
@@ -42,7 +43,8 @@ func (s session) refuseInexactTable(ctx context.Context, rejected *RejectedRowEr
 	if err != nil {
 		return err
 	}
-	return s.refuseTable(ctx, rejected.Table, cmp.Or(refusal, rejected.Error()))
+	cause := choose(refusal != "", tablestate.CauseUndecodableType, tablestate.CauseValue)
+	return s.refuseTable(ctx, rejected.Table, cause, cmp.Or(refusal, rejected.Error()))
 }
 
 // ListSourceDependentTables returns the refused tables that only the source pgoutput can deliver.

@@ -169,6 +169,8 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) tablestate.Refu
 	}
 	if failure := p.findDefinitionFailure(table); failure != "" {
 		return tablestate.Refusal{Cause: tablestate.CauseDefinition, Detail: failure}
+	} else if p.sourceRefusal != "" {
+		return tablestate.Refusal{Cause: tablestate.CauseUndecodableType, Detail: p.sourceRefusal}
 	}
 	return tablestate.Refusal{}
 }
@@ -182,8 +184,6 @@ func (p *tableParts) findDefinitionFailure(table *object) string {
 		return string(errInvalidBytes)
 	case p.generationRefusal != "":
 		return p.generationRefusal
-	case p.sourceRefusal != "":
-		return p.sourceRefusal
 	}
 	if reason := findColumnFailure(p.columns); reason != "" {
 		return reason

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/sqltext"
 )
@@ -75,11 +76,11 @@ func (l *loader) checkModifiedValues(ctx context.Context, reader *scan.Reader, s
 		}
 		isEqual, err := l.compareColumnText(ctx, reader, store, table, index)
 		if errors.Is(err, scan.ErrTableUnreadable) || pgclient.IsOversizedRow(err) {
-			return l.refuseTable(ctx, store, table.Table, fmt.Sprintf("the values of column %q cannot be compared with the primary's: %v", name, err))
+			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, fmt.Sprintf("the values of column %q cannot be compared with the primary's: %v", name, err))
 		} else if err != nil {
 			return fmt.Errorf("compare column %q of table %s: %w", name, table.QualifiedName(), err)
 		} else if !isEqual {
-			return l.refuseTable(ctx, store, table.Table, fmt.Sprintf(modifierReasonFormat, name))
+			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, fmt.Sprintf(modifierReasonFormat, name))
 		}
 	}
 	return nil

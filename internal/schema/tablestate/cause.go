@@ -41,6 +41,8 @@ const (
 	CauseIneligible Cause = "ineligible"
 	// CauseDefinition means that the store cannot create the table, a column, its key or a child as described.
 	CauseDefinition Cause = "definition"
+	// CauseUndecodableType means that the source of the replica's relay cannot deliver the values of a column.
+	CauseUndecodableType Cause = "undecodable_type"
 	// CauseValue means that the primary cannot send, or the store cannot hold, one of the table's rows.
 	CauseValue             Cause = "value"
 	CauseGeneratedMismatch Cause = "generated_mismatch"
@@ -105,12 +107,13 @@ var causes = map[Cause]causeTraits{
 	CauseSlowCatchUp: {text: "it is catching up with the large transaction at %s, after slow writes to it",
 		completion: byCopyOnly, isCatchUp: true},
 
-	CauseSequence:    {text: "sequence values are not replicated"},
-	CauseExcluded:    {text: "this replica's table patterns exclude it"},
-	CauseUnpublished: {text: "the primary has not published it"},
-	CauseIneligible:  {text: "%s"},
-	CauseDefinition:  {text: "%s"},
-	CauseValue:       {text: "%s"},
+	CauseSequence:        {text: "sequence values are not replicated"},
+	CauseExcluded:        {text: "this replica's table patterns exclude it"},
+	CauseUnpublished:     {text: "the primary has not published it"},
+	CauseIneligible:      {text: "%s"},
+	CauseDefinition:      {text: "%s"},
+	CauseUndecodableType: {text: "%s"},
+	CauseValue:           {text: "%s"},
 	CauseGeneratedMismatch: {text: "the primary's values of its generated columns (%s) are not those that their expressions give now; " +
 		"update the columns that they are computed from, and then run slipstream resync"},
 

@@ -42,3 +42,12 @@ func (t Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.
 
 // FormatName returns the unquoted name that messages and the status show.
 func (t Table) FormatName() string { return t.Schema + "." + t.Name }
+
+// FormatNames returns the result of FormatName for each table.
+func FormatNames(tables []Table) []string {
+	names := make([]string, len(tables))
+	for index, table := range tables {
+		names[index] = table.FormatName()
+	}
+	return names
+}

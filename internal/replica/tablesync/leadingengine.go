@@ -1,4 +1,4 @@
-package replica
+package tablesync
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 	"slipstream/internal/notify"
 )
 
-// leadingEngine is the engine that applies the log, as a tableCopier sees it across the restarts that follow rejected rows.
+// leadingEngine is the engine that applies the log, as a Synchronizer sees it across the restarts that follow rejected rows.
 // The store keeps running during those, so the position never decreases.
 type leadingEngine struct {
 	mutex    sync.Mutex
@@ -48,7 +48,7 @@ func (l *leadingEngine) runBetweenCommits(ctx context.Context, run func(change.P
 			return err
 		}
 		runErr := apply.ErrStopped
-		_ = runBetweenCommits(engine, func(position change.Position) error { // It can return ErrStopped after the call.
+		_ = RunBetweenCommits(engine, func(position change.Position) error { // It can return ErrStopped after the call.
 			runErr = run(position)
 			return runErr
 		})

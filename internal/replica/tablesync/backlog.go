@@ -1,4 +1,4 @@
-package replica
+package tablesync
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/store"
 )
 
 const (
@@ -51,7 +52,7 @@ type queuedBacklog struct {
 
 func (b queuedBacklog) getKey() backlogKey { return backlogKey{b.Position, b.slowTable} }
 
-// backlogQueue passes backlogs from the engine to the table copier. A table whose backlog is lost is copied instead.
+// backlogQueue passes backlogs from the engine to the Synchronizer. A table whose backlog is lost is copied instead.
 type backlogQueue struct {
 	mutex    sync.Mutex
 	backlogs []queuedBacklog
@@ -95,44 +96,49 @@ func (q *backlogQueue) hasBacklog(table tablestate.Table) bool {
 	return slices.Contains(q.unfinished, getBacklogKey(table))
 }
 
-// discardBacklogs follows the end of the engine and of the copier.
+// discardBacklogs follows the end of the engine and of Run.
 func (q *backlogQueue) discardBacklogs() {
 	for _, backlog := range q.backlogs {
 		backlog.Close()
 	}
 }
 
-// acceptBacklog is apply.Config.OnBacklog.
-func (c *tableCopier) acceptBacklog(backlog apply.Backlog) {
-	c.backlogs.addBacklog(queuedBacklog{Backlog: backlog})
+// AcceptBacklog is apply.Config.OnBacklog.
+func (s *Synchronizer) AcceptBacklog(backlog apply.Backlog) {
+	s.backlogs.addBacklog(queuedBacklog{Backlog: backlog})
 }
 
-// applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like run.
-func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
+// AcceptSlowTable follows a tablestate.CatchUpRequest with IsSlow, from the store's position.
+func (s *Synchronizer) AcceptSlowTable(table change.TableID, history change.History, position change.Position) {
+	s.backlogs.addBacklog(queuedBacklog{apply.Backlog{History: history, Position: position, Close: func() {}}, table})
+}
+
+// applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like Run.
+func (s *Synchronizer) applyBacklogs(ctx context.Context, slot int) error {
 	for {
-		backlog, err := c.backlogs.takeBacklog(ctx)
+		backlog, err := s.backlogs.takeBacklog(ctx)
 		if err != nil {
 			return err
 		}
-		err = c.runWithLockPriority(ctx, c.database, func(conn *pgx.Conn) error { return c.applyBacklog(ctx, conn, backlog, slot) })
-		c.backlogs.finishBacklog(backlog)
-		if c.setSlotBusy(slot, false); err == nil || ctx.Err() != nil {
+		err = s.node.RunWithLockPriority(ctx, s.config.Store.Database, func(conn *pgx.Conn) error { return s.applyBacklog(ctx, conn, backlog, slot) })
+		s.backlogs.finishBacklog(backlog)
+		if s.setSlotBusy(slot, false); err == nil || ctx.Err() != nil {
 			continue
 		}
 		if err = fmt.Errorf("apply the postponed rows of the commit at %s: %w", backlog.Position, err); needsApplyRestart(err) {
 			return err
 		}
-		c.logger.Warn("a table copy will be repeated", "reason", err)
+		s.config.Logger.Warn("a table copy will be repeated", "reason", err)
 	}
 }
 
-func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
+func (s *Synchronizer) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
 	startTime := time.Now()
 	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
 	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return getBacklogKey(table) != backlog.getKey() }); len(tables) == 0 {
 		return err
 	}
-	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
+	hold, err := relay.Hold(ctx, s.node.NewRelayConfig())
 	if err != nil {
 		return err
 	}
@@ -141,19 +147,24 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 	if err != nil || len(guard.tables) == 0 {
 		return err
 	}
-	c.setSlotBusy(slot, true)
+	s.setSlotBusy(slot, true)
 	var builds errgroup.Group
 	builds.SetLimit(maxIndexBuilds)
 	for _, table := range guard.tables {
 		builds.Go(func() error {
-			return c.useCopyConnection(ctx, c.database, func(conn *pgx.Conn) error { return schema.FillLookupIndex(ctx, conn, table) })
+			conn, err := store.ConnectForCopy(ctx, s.config.Store.Server, s.config.Store.Database)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			return schema.FillLookupIndex(ctx, conn, table)
 		})
 	}
 	if err := builds.Wait(); err != nil {
 		return err
 	}
 	// A slow table that rejoined the engine before its slow commit would stall it again.
-	for backlog.slowTable != 0 && !c.hasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
+	for backlog.slowTable != 0 && !s.node.HasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
 		if !notify.Sleep(ctx, tableStatePollPeriod) {
 			return ctx.Err()
 		}
@@ -163,11 +174,11 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 		return err
 	}
 	backlog.Changes = replaceTransientNulls(backlog.Changes, nulls)
-	if err := c.catchUp(ctx, guard, backlog.Backlog, slot); err != nil {
+	if err := s.catchUp(ctx, guard, backlog.Backlog, slot); err != nil {
 		return err
 	}
-	c.logger.Info("tables have caught up with a large transaction", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
-	return c.listUnavailableTables(ctx, conn)
+	s.config.Logger.Info("tables have caught up with a large transaction", "tables", tablestate.FormatNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
+	return s.node.RefreshTableStatus(ctx, conn)
 }
 
 // backlogLog has the changes of a backlog as one streamed transaction, and then the log after it.

@@ -1,4 +1,4 @@
-package replica
+package tablesync
 
 import (
 	"context"
@@ -30,13 +30,14 @@ const (
 
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
-// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.leader.
-func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, backlog apply.Backlog, slot int) error {
+// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to the main engine.
+func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, backlog apply.Backlog, slot int) error {
 	revisedTables, err := guard.acceptRevisions(ctx)
 	if err != nil {
 		return err
 	}
-	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot, AmbiguousKeys: &c.ambiguousKeys}
+	config := s.config.Store
+	config.AuxiliarySlot = slot
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
 	// ctx outlasts the engine, whose end must not close the guard's connection.
@@ -49,7 +50,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 		return err
 	}
 	defer auxiliary.Close()
-	subscription := relay.Subscribe(c.newCatchUpRelayConfig(), backlog.History, backlog.Position)
+	subscription := relay.Subscribe(s.node.NewRelayConfig(), backlog.History, backlog.Position)
 	defer subscription.Close()
 	source, startPosition, stopReading := prependBacklog(backlog, subscription)
 	defer stopReading()
@@ -61,7 +62,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 		stopEngine(apply.New(apply.Config{
 			Store: auxiliary, Log: refreshCheckingLog{log, config.AuxiliaryTables}, Publisher: log, Start: start, KeepForeignSessions: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
-			SpillDirectory: c.getSpillDirectory(), Logger: c.logger.With("catching_up", listTableNames(guard.tables)),
+			SpillDirectory: s.config.SpillDirectory, Logger: s.config.Logger.With("catching_up", tablestate.FormatNames(guard.tables)),
 		}).Run(engineCtx))
 	})
 	// stop leaves no session or prepared transaction that holds a lock on the tables.
@@ -76,7 +77,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 
 	for previousTime := time.Duration(0); ; {
 		startTime := time.Now()
-		if err := log.advanceTo(engineCtx, c.leader.GetCommitted()); err != nil {
+		if err := log.advanceTo(engineCtx, s.leader.GetCommitted()); err != nil {
 			return err
 		}
 		roundTime := time.Since(startTime)
@@ -84,7 +85,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 		if previousTime = roundTime; isConverging {
 			continue
 		}
-		err := c.leader.runBetweenCommits(ctx, func(position change.Position) error {
+		err := s.leader.runBetweenCommits(ctx, func(position change.Position) error {
 			handoverCtx, cancel := context.WithTimeoutCause(engineCtx, handoverTimeout, errHandoverTimeout)
 			defer cancel()
 			if err := log.advanceTo(handoverCtx, position); err != nil {
@@ -93,7 +94,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 			if err := stop(); err != nil {
 				return err
 			}
-			defer c.medium.RequireImage()
+			defer s.node.RequireImage()
 			crashpoint.Pass(crashpoint.BeforeTableReady)
 			return markReady(ctx, guard)
 		})
@@ -106,13 +107,13 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, b
 	}
 }
 
-// runBetweenCommits returns only when run has finished or can no longer be called.
-func runBetweenCommits(engine *apply.Engine, run func(change.Position) error) error {
+// RunBetweenCommits returns only when run has finished or can no longer be called.
+func RunBetweenCommits(engine *apply.Engine, run func(change.Position) error) error {
 	return engine.RunBetweenCommits(context.Background(), run)
 }
 
-// changeTableStates calls update in one transaction that does not keep apply waiting for long.
-func changeTableStates(ctx context.Context, conn *pgx.Conn, update func() error) error {
+// ChangeTableStates calls update in one transaction that does not keep apply waiting for long.
+func ChangeTableStates(ctx context.Context, conn *pgx.Conn, update func() error) error {
 	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
 		// The deadlock check is what cancels an autovacuum that holds the table's lock.
 		if _, err := conn.Exec(ctx, "SET LOCAL lock_timeout = '500ms'; SET LOCAL deadlock_timeout = '10ms'"); err != nil {
@@ -126,7 +127,7 @@ func markReady(ctx context.Context, guard *definitionValidator) error {
 	if err := guard.check(ctx); err != nil {
 		return err
 	}
-	return changeTableStates(ctx, guard.conn, func() error {
+	return ChangeTableStates(ctx, guard.conn, func() error {
 		for _, table := range guard.tables {
 			if err := tablestate.MarkReady(ctx, guard.conn, table.ID, table.Generation); err != nil {
 				return err

@@ -1,4 +1,4 @@
-package replica
+package tablesync
 
 import (
 	"context"
@@ -7,22 +7,11 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
-	"slipstream/internal/relay"
 	"slipstream/internal/schema/description"
 )
 
 // For a concurrent refresh of a materialized view, a log of the wal source has the rows, and one of pgoutput has a request
 // to copy the view. Only the main engine acts on such a request, and a catch-up can read another relay's log than it does.
-
-// newCatchUpRelayConfig prefers the relay that the main engine reads.
-func (n *node) newCatchUpRelayConfig() relay.ClientConfig {
-	config := n.newAuxiliaryRelayConfig("table copy")
-	if subscription := n.subscription.Load(); subscription != nil {
-		index := max(0, slices.Index(config.Addresses, subscription.GetStatus().Address))
-		config.Addresses = slices.Concat(config.Addresses[index:], config.Addresses[:index])
-	}
-	return config
-}
 
 // refreshCheckingLog returns errCopyOutdated when the log lacks the rows of a concurrent refresh of one of tables.
 type refreshCheckingLog struct {
