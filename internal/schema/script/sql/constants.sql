@@ -30,8 +30,10 @@ CREATE OR REPLACE FUNCTION slipstream.quote_constant(content text) RETURNS text 
 $$;
 
 -- The header of a composite value, an array or a range has a type's OID, which differs on a store.
+-- Some builds also leave arbitrary bytes in a composite value's modifier, address and hint bits.
 CREATE OR REPLACE FUNCTION slipstream.clear_type_oid(type_oid oid, content bytea) RETURNS bytea LANGUAGE sql STABLE AS $$
-    SELECT CASE (SELECT typcategory FROM pg_type WHERE oid = type_oid) WHEN 'C' THEN overlay(content PLACING int4send(0) FROM 5)
+    SELECT CASE (SELECT typcategory FROM pg_type WHERE oid = type_oid)
+        WHEN 'C' THEN set_byte(overlay(content PLACING decode('ffffffff00000000ffffffff0000', 'hex') FROM 1), 17, 0)
         WHEN 'A' THEN overlay(content PLACING int4send(0) FROM 9) WHEN 'R' THEN overlay(content PLACING int4send(0) FROM 1) ELSE content END
 $$;
 
