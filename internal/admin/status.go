@@ -75,6 +75,8 @@ type ReplicaStatus struct {
 	TableCopyError string        `json:"table_copy_error,omitempty"`
 	// DefaultStalenessOverride is an operator's default for slipstream.max_staleness.
 	DefaultStalenessOverride string `json:"default_staleness_override,omitempty"`
+	// RouterURLs are the admin URLs of the routers that use the replica.
+	RouterURLs []string `json:"router_urls,omitempty"`
 }
 
 // StreamStatus describes one open streamed transaction on a replica.

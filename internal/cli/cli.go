@@ -84,8 +84,8 @@ in the TOML file that --config names (data-dir = "..."). Flags take precedence, 
 	root.PersistentFlags().String(configFlag, "", "TOML `file` with settings, whose keys are the flags' names")
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddGroup(&cobra.Group{ID: nodeGroup, Title: "Nodes:"}, &cobra.Group{ID: operatorGroup, Title: "Operator commands:"})
-	root.AddCommand(newRelayCommand(), newReplicaCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(), newStatusCommand(),
-		newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newReclaimCommand(), newImageCommand())
+	root.AddCommand(newRelayCommand(), newReplicaCommand(), newRouterCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(),
+		newStatusCommand(), newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newReclaimCommand(), newImageCommand())
 	return root
 }
 

@@ -16,7 +16,7 @@ func newClusterCommand() *cobra.Command {
 	options := cluster.Options{RelayCount: cluster.DefaultRelayCount, ReplicaCount: cluster.DefaultReplicaCount}
 	command := &cobra.Command{
 		Use: "cluster --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
-		Short: "Run relays and replicas, and a primary unless one is given, on this machine",
+		Short: "Run relays, replicas and routers, and a primary unless one is given, on this machine",
 		Long: `Runs all nodes as processes on this machine until interrupted. When every replica serves reads,
 DIR/cluster.json lists the DSNs, process IDs and admin URLs. A killed node is not restarted.`,
 	}
@@ -24,6 +24,7 @@ DIR/cluster.json lists the DSNs, process IDs and admin URLs. A killed node is no
 	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for every node's data and log")
 	flags.Var((*countValue)(&options.ReplicaCount), "replicas", "number of replicas")
 	flags.Var((*countValue)(&options.RelayCount), "relays", "number of relays")
+	flags.Var((*countValue)(&options.RouterCount), "routers", "number of routers, each of which is one address for all replicas")
 	flags.Var((*countValue)(&options.BasePort), "base-port", "first of the consecutive loopback ports to use (default: free ports)")
 	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
 	addChoiceFlag(flags, &options.Source, "source", sourceChoices, "how the relays read changes")

@@ -25,6 +25,7 @@ const (
 
 	roleRelay   = "relay"
 	roleReplica = "replica"
+	roleRouter  = "router"
 )
 
 // fleetFlags name the nodes from which an operator command finds a fleet.
@@ -52,7 +53,7 @@ func (f *fleetFlags) listURLs() ([]string, error) {
 		return nil, fmt.Errorf("%w; --data-dir must name a cluster that is ready, and other nodes are reached with --admin-url", err)
 	}
 	var urls []string
-	for _, entry := range slices.Concat(manifest.Relays, manifest.Replicas) {
+	for _, entry := range slices.Concat(manifest.Relays, manifest.Replicas, manifest.Routers) {
 		urls = append(urls, entry.AdminURL)
 	}
 	return urls, nil
@@ -64,6 +65,7 @@ type fleet struct {
 	IsHealthy   bool              `json:"healthy"`
 	Relays      []relayNode       `json:"relays"`
 	Replicas    []replicaNode     `json:"replicas"`
+	Routers     []routerNode      `json:"routers"`
 	Unreachable []unreachableNode `json:"unreachable"`
 }
 
@@ -75,6 +77,11 @@ type relayNode struct {
 type replicaNode struct {
 	AdminURL string `json:"admin_url"`
 	admin.ReplicaStatus
+}
+
+type routerNode struct {
+	AdminURL string `json:"admin_url"`
+	admin.RouterStatus
 }
 
 type unreachableNode struct {
@@ -90,6 +97,9 @@ func (f *fleet) listURLs() (urls []string) {
 	for _, replica := range f.Replicas {
 		urls = append(urls, replica.AdminURL)
 	}
+	for _, router := range f.Routers {
+		urls = append(urls, router.AdminURL)
+	}
 	for _, node := range f.Unreachable {
 		urls = append(urls, node.AdminURL)
 	}
@@ -98,7 +108,7 @@ func (f *fleet) listURLs() (urls []string) {
 
 // fetchFleet reads the status of the nodes at urls, and of every node that follows one of them.
 func fetchFleet(ctx context.Context, urls []string) *fleet {
-	result := &fleet{Relays: []relayNode{}, Replicas: []replicaNode{}, Unreachable: []unreachableNode{}}
+	result := &fleet{Relays: []relayNode{}, Replicas: []replicaNode{}, Routers: []routerNode{}, Unreachable: []unreachableNode{}}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	isVisited := map[string]bool{}
@@ -137,9 +147,11 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 
 	slices.SortFunc(result.Relays, func(a, b relayNode) int { return strings.Compare(a.AdminURL, b.AdminURL) })
 	slices.SortFunc(result.Replicas, func(a, b replicaNode) int { return strings.Compare(a.AdminURL, b.AdminURL) })
+	slices.SortFunc(result.Routers, func(a, b routerNode) int { return strings.Compare(a.AdminURL, b.AdminURL) })
 	slices.SortFunc(result.Unreachable, func(a, b unreachableNode) int { return strings.Compare(a.AdminURL, b.AdminURL) })
 	result.IsHealthy = len(result.Unreachable) == 0 &&
 		!slices.ContainsFunc(result.Relays, func(relay relayNode) bool { return relay.Reason != "" }) &&
+		!slices.ContainsFunc(result.Routers, func(router routerNode) bool { return router.Reason != "" }) &&
 		!slices.ContainsFunc(result.Replicas, func(replica replicaNode) bool { return !isReplicaHealthy(replica.ReplicaStatus) })
 	return result
 }
@@ -160,6 +172,15 @@ func (f *fleet) addNode(url string, document json.RawMessage, visit func(url str
 			return err
 		}
 		f.Replicas = append(f.Replicas, replica)
+		for _, routerURL := range replica.RouterURLs {
+			visit(routerURL)
+		}
+	case roleRouter:
+		router := routerNode{AdminURL: url}
+		if err := json.Unmarshal(document, &router.RouterStatus); err != nil {
+			return err
+		}
+		f.Routers = append(f.Routers, router)
 	case roleRelay:
 		relay := relayNode{AdminURL: url}
 		if err := json.Unmarshal(document, &relay.RelayStatus); err != nil {

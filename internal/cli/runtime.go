@@ -20,16 +20,20 @@ const minHeapHeadroom = 128 << 20
 // nodeGCPercent trades memory below the limit for fewer collections.
 const nodeGCPercent = 400
 
-// configureRuntime sets the collector's targets, unless the operator has set them. It also discards SIGHUP,
-// which tools send after they replace a certificate: a node reads such files for each connection.
+// configureRuntime sets the collector's targets, unless the operator has set them, and calls ignoreHangups.
 func configureRuntime() {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Child processes would inherit signal.Ignore.
+	ignoreHangups()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		adjustMemoryLimit(struct{}{})
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)
 	}
+}
+
+// ignoreHangups discards SIGHUP, which tools send after they replace a certificate: a node reads such files for each connection.
+func ignoreHangups() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Child processes would inherit signal.Ignore.
 }
 
 // adjustMemoryLimit sets the collector's limit, now and after each collection.

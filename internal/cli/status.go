@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -106,6 +107,20 @@ func printFleet(output io.Writer, fleet *fleet) {
 		}
 		fmt.Fprintln(table)
 	}
+	if len(fleet.Routers) > 0 {
+		fmt.Fprintln(table, "ROUTER\tSTATE\tADDRESS\tCLIENTS\tPINNED\tREPLICAS\tCONNECTIONS")
+		for _, router := range fleet.Routers {
+			servingCount, connectionCount := 0, 0
+			for _, route := range router.Replicas {
+				if connectionCount += route.Connections; route.State == admin.RouteServing {
+					servingCount++
+				}
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d of %d\t%d\n", formatNodeName(router.AdminURL), router.State, router.ListenAddress,
+				router.Clients, router.PinnedClients, servingCount, len(router.Replicas), connectionCount)
+		}
+		fmt.Fprintln(table)
+	}
 	_ = table.Flush()
 
 	for _, relay := range fleet.Relays {
@@ -113,6 +128,9 @@ func printFleet(output io.Writer, fleet *fleet) {
 	}
 	for _, replica := range fleet.Replicas {
 		printNotes(output, "replica "+formatNodeName(replica.AdminURL), listReplicaNotes(replica.ReplicaStatus))
+	}
+	for _, router := range fleet.Routers {
+		printNotes(output, "router "+formatNodeName(router.AdminURL), listRouterNotes(router.RouterStatus))
 	}
 	for _, node := range fleet.Unreachable {
 		printNotes(output, "unreachable "+formatNodeName(node.AdminURL), listReasonNotes(node.Reason, node.NextAction))
@@ -169,6 +187,13 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	notes = appendItemNotes(notes, status.SchemaProblems, func(problem string) string { return problem })
 	return appendItemNotes(notes, status.UnavailableTables, func(table admin.TableStatus) string {
 		return fmt.Sprintf("table %s is %s: %s", table.Name, table.State, table.Reason)
+	})
+}
+
+func listRouterNotes(status admin.RouterStatus) []string {
+	unused := slices.DeleteFunc(slices.Clone(status.Replicas), func(route admin.RouteStatus) bool { return route.State == admin.RouteServing })
+	return appendItemNotes(listReasonNotes(status.Reason, status.NextAction), unused, func(route admin.RouteStatus) string {
+		return fmt.Sprintf("replica %s is %s: %s", route.Address, route.State, route.Reason)
 	})
 }
 

@@ -1,4 +1,4 @@
-// Package cluster runs a primary, relays and replicas as processes on one machine.
+// Package cluster runs a primary, relays, replicas and routers as processes on one machine.
 //
 // A cluster's directory holds:
 //
@@ -39,7 +39,10 @@ const (
 	DefaultReplicaCount = 2
 )
 
-const formatVersion = 1
+const (
+	formatVersion   = 1
+	routerTokenFile = "router-token"
+)
 
 // Options describes a cluster. Only Directory is required.
 type Options struct {
@@ -47,8 +50,10 @@ type Options struct {
 	// Executable is the slipstream program. The default is the running one.
 	Executable               string
 	RelayCount, ReplicaCount int
+	// RouterCount must be positive for the replicas to accept any router.
+	RouterCount int
 	// BasePort is the first of consecutive loopback ports: one for the primary, then two for each
-	// relay and each replica. With zero the cluster picks free ports.
+	// relay, each replica and each router. With zero the cluster picks free ports.
 	BasePort int
 	// PrimaryDSN names an existing primary. Without it the cluster runs its own.
 	PrimaryDSN           string
@@ -78,6 +83,7 @@ type Cluster struct {
 	PrimaryDSN string
 	Relays     []*Node
 	Replicas   []*Node
+	Routers    []*Node
 	// StoreMedium is storefiles.Disk or storefiles.Memory.
 	StoreMedium       storefiles.Kind
 	StoreMediumReason string
@@ -109,6 +115,8 @@ func open(ctx context.Context, options Options) (*Cluster, error) {
 	case options.RelayCount < 0 || options.ReplicaCount < 0 || (options.ReplicaCount > 0 && options.RelayCount == 0):
 		return nil, fmt.Errorf("invalid node counts: %d relays and %d replicas; neither may be negative, and replicas need a relay",
 			options.RelayCount, options.ReplicaCount)
+	case options.RouterCount < 0 || options.RouterCount > 0 && options.ReplicaCount == 0:
+		return nil, fmt.Errorf("invalid node counts: %d routers and %d replicas; routers need a replica", options.RouterCount, options.ReplicaCount)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var err error
@@ -143,6 +151,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.readerPassword, err = c.loadSecret(readerPasswordFile); err != nil {
 		return err
 	}
+	if _, err = c.loadSecret(routerTokenFile); err != nil {
+		return err
+	}
 	if c.options.PrimaryDSN == "" {
 		err = c.startOwnPrimary(ctx)
 	} else {
@@ -169,6 +180,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	for range c.options.RouterCount {
+		if _, err := c.AddRouter(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -185,6 +201,18 @@ func (c *Cluster) AddReplica() (*Node, error) {
 		config.RelayAddresses = append(config.RelayAddresses, c.Relays[(len(c.Replicas)+offset)%len(c.Relays)].ListenAddress)
 	}
 	return c.addNode(&c.Replicas, config)
+}
+
+// AddRouter starts another router. It lists the present replicas, and discovers later ones through the relays.
+func (c *Cluster) AddRouter() (*Node, error) {
+	config := NodeConfig{Role: RoleRouter}
+	for _, relay := range c.Relays {
+		config.RelayAddresses = append(config.RelayAddresses, relay.AdminAddress)
+	}
+	for _, replica := range c.Replicas {
+		config.ReplicaAddresses = append(config.ReplicaAddresses, replica.ListenAddress)
+	}
+	return c.addNode(&c.Routers, config)
 }
 
 func (c *Cluster) addNode(nodes *[]*Node, config NodeConfig) (*Node, error) {
@@ -210,8 +238,8 @@ func (c *Cluster) addNode(nodes *[]*Node, config NodeConfig) (*Node, error) {
 // AllocatePort returns the cluster's next unused loopback port.
 func (c *Cluster) AllocatePort() (int, error) { return c.ports.Allocate() }
 
-// Nodes returns the relays and then the replicas.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Relays, c.Replicas) }
+// Nodes returns the relays, the replicas and the routers, in that order.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Relays, c.Replicas, c.Routers) }
 
 // WaitUntilReady waits until every relay streams and every replica serves reads. It fails as soon as a node exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
@@ -222,10 +250,11 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return group.Wait()
 }
 
-// Stop shuts down the replicas, the relays and the primary, in that order, and unlocks the directory.
+// Stop shuts down the routers, the replicas, the relays and the primary, in that order, and unlocks the directory.
 // It returns an error for each node that does not exit cleanly.
 func (c *Cluster) Stop() error {
-	return errors.Join(c.removeManifest(), visitConcurrently(c.Replicas, (*Node).stopReplica), visitConcurrently(c.Relays, (*Node).Stop), c.release())
+	return errors.Join(c.removeManifest(), visitConcurrently(c.Routers, (*Node).Stop),
+		visitConcurrently(c.Replicas, (*Node).stopReplica), visitConcurrently(c.Relays, (*Node).Stop), c.release())
 }
 
 // Kill ends every process at once and unlocks the directory. It is the fast way to end a cluster whose data is discarded.

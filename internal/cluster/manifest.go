@@ -19,6 +19,7 @@ type Manifest struct {
 	Primary  PrimaryEntry `json:"primary"`
 	Relays   []NodeEntry  `json:"relays"`
 	Replicas []NodeEntry  `json:"replicas"`
+	Routers  []NodeEntry  `json:"routers"`
 }
 
 // PrimaryEntry describes the primary.
@@ -26,7 +27,7 @@ type PrimaryEntry struct {
 	DSN string `json:"dsn"`
 }
 
-// NodeEntry describes a relay or a replica. Only a replica has a DSN.
+// NodeEntry describes a relay, a replica or a router. A relay has no DSN.
 type NodeEntry struct {
 	DSN      string   `json:"dsn,omitempty"`
 	PID      int      `json:"pid"`
@@ -36,12 +37,15 @@ type NodeEntry struct {
 
 // GetManifest describes the cluster as it is now.
 func (c *Cluster) GetManifest() Manifest {
-	manifest := Manifest{Primary: PrimaryEntry{DSN: c.PrimaryDSN}, Relays: []NodeEntry{}, Replicas: []NodeEntry{}}
+	manifest := Manifest{Primary: PrimaryEntry{DSN: c.PrimaryDSN}, Relays: []NodeEntry{}, Replicas: []NodeEntry{}, Routers: []NodeEntry{}}
 	for _, node := range c.Relays {
 		manifest.Relays = append(manifest.Relays, NodeEntry{PID: node.PID(), AdminURL: node.AdminURL(), Command: node.Command()})
 	}
 	for _, node := range c.Replicas {
 		manifest.Replicas = append(manifest.Replicas, NodeEntry{DSN: node.DSN(), PID: node.PID(), AdminURL: node.AdminURL(), Command: node.Command()})
+	}
+	for _, node := range c.Routers {
+		manifest.Routers = append(manifest.Routers, NodeEntry{DSN: node.DSN(), PID: node.PID(), AdminURL: node.AdminURL(), Command: node.Command()})
 	}
 	return manifest
 }

@@ -22,6 +22,7 @@ type Role string
 const (
 	RoleRelay   Role = "relay"
 	RoleReplica Role = "replica"
+	RoleRouter  Role = "router"
 )
 
 // NodeConfig determines a node's command line.
@@ -35,15 +36,16 @@ type NodeConfig struct {
 	// PrimaryDSN reaches the node through a file, never through its arguments.
 	PrimaryDSN string
 	// RelayAddresses are the relays that the node follows. A relay that has any ignores PrimaryDSN and Source.
-	RelayAddresses []string
-	Source         string
-	StoreSettings  map[string]string
-	StoreMedium    storefiles.Kind
+	// A router has their admin addresses, and ReplicaAddresses.
+	RelayAddresses, ReplicaAddresses []string
+	Source                           string
+	StoreSettings                    map[string]string
+	StoreMedium                      storefiles.Kind
 	// Arguments are appended to the command line, and Environment ("NAME=value") to this process's environment.
 	Arguments, Environment []string
 }
 
-// Node is a relay or a replica. Nothing restarts it when it exits.
+// Node is a relay, a replica or a router. Nothing restarts it when it exits.
 // Its configuration may be changed while no method is running, and applies from the next Start.
 type Node struct {
 	NodeConfig
@@ -61,12 +63,18 @@ func newNode(cluster *Cluster, config NodeConfig) *Node {
 
 // Command returns the argument list that starts the node, from any directory and with an empty environment.
 func (n *Node) Command() []string {
+	if n.Role == RoleRouter {
+		return n.getRouterCommand()
+	}
 	command := []string{n.cluster.options.Executable, string(n.Role), "--data-dir", n.DataDirectory, "--listen", n.ListenAddress, "--admin-listen", n.AdminAddress}
 	relayList := strings.Join(n.RelayAddresses, ",")
 	switch {
 	case n.Role == RoleReplica:
 		command = append(command, "--relay", relayList, "--primary-file", n.getPrimaryFilePath(),
 			"--pg-bin", n.cluster.Installation.BinDirectory, "--reader-password-file", n.cluster.getControlPath(readerPasswordFile))
+		if n.cluster.options.RouterCount > 0 {
+			command = append(command, "--router-token-file", n.cluster.getControlPath(routerTokenFile))
+		}
 		if n.StoreMedium == storefiles.Memory {
 			command = append(command, "--store-medium", string(n.StoreMedium))
 		}
@@ -84,12 +92,24 @@ func (n *Node) Command() []string {
 	return append(command, n.Arguments...)
 }
 
+func (n *Node) getRouterCommand() []string {
+	command := []string{n.cluster.options.Executable, string(n.Role), "--listen", n.ListenAddress, "--admin-listen", n.AdminAddress,
+		"--token-file", n.cluster.getControlPath(routerTokenFile)}
+	if len(n.RelayAddresses) > 0 {
+		command = append(command, "--relay", strings.Join(n.RelayAddresses, ","))
+	}
+	if len(n.ReplicaAddresses) > 0 {
+		command = append(command, "--replica", strings.Join(n.ReplicaAddresses, ","))
+	}
+	return append(command, n.Arguments...)
+}
+
 func (n *Node) getPrimaryFilePath() string { return n.cluster.getControlPath(n.Name + ".primary") }
 
 // AdminURL returns the base URL of the node's admin endpoint.
 func (n *Node) AdminURL() string { return "http://" + n.AdminAddress }
 
-// DSN returns a connection URL for a replica's gateway, with a role that can read every replicated table.
+// DSN returns a connection URL for a replica's gateway or a router, with a role that can read every replicated table.
 func (n *Node) DSN() string { return n.cluster.reader.formatDSN(n.ListenAddress) }
 
 // LogPath returns the file that collects the output of all runs of the node.

@@ -15,7 +15,7 @@ const (
 	progressInterval  = 5 * time.Second
 )
 
-// WaitUntilReady waits until the node's /readyz succeeds and, on a replica, a query through DSN does too.
+// WaitUntilReady waits until the node's /readyz succeeds and, on a replica or a router, a query through DSN does too.
 // It fails if the node exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	run := n.getProcess()
@@ -46,7 +46,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 func (n *Node) checkReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if err := admin.CheckReady(ctx, n.AdminURL()); err != nil || n.Role != RoleReplica {
+	if err := admin.CheckReady(ctx, n.AdminURL()); err != nil || n.Role == RoleRelay {
 		return err
 	}
 	conn, err := pgx.Connect(ctx, n.DSN())

@@ -3,9 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -58,12 +56,10 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 		rules = primary.Rules
 	}
 
-	client := hba.Client{Database: database, User: s.login.name, Groups: s.login.policy.Groups}
-	if address, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
-		client.Address = address.IP
-	}
+	peer := s.login.peer
+	client := hba.Client{Database: database, User: s.login.name, Groups: s.login.policy.Groups, Address: peer.Address, UsesTLS: peer.UsesTLS()}
 	encryption := "no encryption"
-	if _, client.UsesTLS = s.client.(*tls.Conn); client.UsesTLS {
+	if client.UsesTLS {
 		encryption = "SSL encryption"
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), hostLookupTimeout)

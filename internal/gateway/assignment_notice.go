@@ -17,6 +17,7 @@ func (s *session) consumeAssignmentNotice(pending *request, body []byte, size in
 	value, _ := pgwire.FindErrorField(body, 'D')
 	nullCount, _ := pgwire.FindErrorField(body, 'H')
 	name, isReset := statement.LowerASCII(string(message)), string(nullCount) == "1"
+	s.router.noteName(name)
 	switch nameErr := checkSettingName(name); {
 	case pending.mode == responseDiscard:
 	case nameErr != nil:

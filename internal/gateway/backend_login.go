@@ -51,7 +51,7 @@ func (s *session) connectBackend() bool {
 	delete(parameters, "replication")
 
 	b := &s.backend
-	dialed, err := net.DialTimeout("unix", s.login.store.SocketPath, handshakeTimeout)
+	dialed, err := net.DialTimeout("unix", s.login.store.SocketPath, pgwire.HandshakeTimeout)
 	if err != nil {
 		s.refuseConnection("its store is not running")
 		return false
@@ -62,14 +62,9 @@ func (s *session) connectBackend() bool {
 		return false
 	}
 	b.conn, b.reader, b.socketPath = conn, pgwire.NewMessageReader(conn, backendBufferSize), s.login.store.SocketPath
-	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	fields := []string{pgwire.EncodeUint32(protocolVersion)}
-	for name, value := range parameters {
-		fields = append(fields, name, pgwire.Terminator, value, pgwire.Terminator)
-	}
-	// A startup message has no type byte. A failed write shows as a failed read.
-	_, _ = conn.Write(pgwire.AppendMessage(nil, 0, append(fields, pgwire.Terminator)...)[1:])
-	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(authenticationOK))
+	_ = conn.SetDeadline(time.Now().Add(pgwire.HandshakeTimeout))
+	_, _ = conn.Write(pgwire.EncodeStartup(parameters)) // A failed write shows as a failed read.
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK))
 	if !s.relayStartupResponses() || !s.readLoginSettings() {
 		return false
 	}
@@ -94,6 +89,7 @@ func (s *session) finishLogin() bool {
 		return false
 	}
 	s.finishStatement()
+	s.reportToRouter()
 	s.reportParameters()
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'Z', "I")
 	s.flushClient()
@@ -124,7 +120,7 @@ func (s *session) relayStartupResponses() bool {
 		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 		switch message[0] {
 		case 'R':
-			if fields.ReadInt32() != authenticationOK {
+			if fields.ReadInt32() != pgwire.AuthenticationOK {
 				s.abort(pgwire.NewError(pgerrcode.InternalError, "the store asked for a password on its private socket"))
 			}
 		case 'K':

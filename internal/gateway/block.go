@@ -319,6 +319,8 @@ func (s *session) runWait(wait func(context.Context) error) (err error) {
 	}
 	startedAt := time.Now()
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
+	s.noteWait(true)
+	defer s.noteWait(false)
 	s.poller.RunBlocking(func() { err = wait(ctx) })
 	return err
 }
@@ -393,7 +395,7 @@ func (s *session) importClientSnapshot(snapshotID string) {
 	var err error
 	s.poller.RunBlocking(func() { exporterLease, err = s.server.findExporterLease(snapshotID) })
 	next := &block{session: s, isShared: true}
-	if err == nil {
+	if s.router.lacksSnapshot = err != nil; err == nil {
 		next.lease, err = exporterLease.Share(requirement, next)
 	}
 	if err != nil {
@@ -516,6 +518,7 @@ func (s *session) replaceBlock(next *block) {
 	if previous != nil && previous.lease != nil {
 		previous.lease.Release()
 	}
+	s.reportPosition()
 	if next != nil && next.getInterruption() != nil {
 		go next.enforceInterruption() // It was interrupted before it became current.
 	}

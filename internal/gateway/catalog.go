@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/hba"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema/description"
 )
@@ -50,9 +51,13 @@ type login struct {
 	policy     loginPolicy
 	// rejectedSettings are those of the server and of the role.
 	rejectedSettings []rejectedSetting
-	// channelBinding is the tls-server-end-point data of the session's certificate, or nil.
-	channelBinding []byte
-	resolution     sessionResolution
+	// peer is the client, also if a router has connected for it.
+	peer pgwire.Peer
+	// hasProvenPassword is not set if a host rule has trusted the client.
+	hasProvenPassword bool
+	// defaultsHash changes with the defaults of the role and the database.
+	defaultsHash string
+	resolution   sessionResolution
 }
 
 const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FROM slipstream.rejected_setting s WHERE role_oid IN (0, $1)"
@@ -64,12 +69,14 @@ func (c *catalog) readLogin(name string, found *login) error {
 		SELECT role.oid, 'slipstream.get_store_snapshot()'::regprocedure::oid, pg_postmaster_start_time(),
 			coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
 			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
+				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid)),
+			(SELECT concat(sum(hash_array_extended(setconfig, (setrole = 0)::int))) FROM pg_db_role_setting
 				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))
 		FROM pg_authid role, pg_database database
 		WHERE rolname = convert_from($1, getdatabaseencoding())::name AND NOT rolsuper AND datname = current_database()`
 	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
 		const characterNotInRepertoire = "22021"
-		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.snapshotFunctionOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
+		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.snapshotFunctionOID, &found.storeStartedAt, &found.verifier, &found.settingNames, &found.defaultsHash))
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || serverError.Code != characterNotInRepertoire) {
 			return err
 		}

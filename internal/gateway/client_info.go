@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"slipstream/internal/hba"
 )
@@ -29,17 +27,11 @@ type clientInfo struct {
 }
 
 func (s *session) encodeClientInfo() []byte {
-	info := clientInfo{RuleMethod: s.login.ruleMethod}
-	if address, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
-		info.ClientAddress, info.ClientPort = address.IP, address.Port
-	}
+	peer := s.login.peer
+	info := clientInfo{ClientAddress: peer.Address, ClientPort: peer.Port, UsesTLS: peer.UsesTLS(), TLSVersion: peer.TLSVersion,
+		TLSCipher: peer.TLSCipher, RuleMethod: s.login.ruleMethod}
 	if address, ok := s.socket.LocalAddr().(*net.TCPAddr); ok {
 		info.ServerAddress, info.ServerPort = address.IP, address.Port
-	}
-	if encrypted, ok := s.client.(*tls.Conn); ok {
-		state := encrypted.ConnectionState()
-		info.UsesTLS, info.TLSCipher = true, tls.CipherSuiteName(state.CipherSuite)
-		info.TLSVersion = strings.Replace(tls.VersionName(state.Version), " ", "v", 1)
 	}
 	encoded, _ := json.Marshal(info)
 	return encoded

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -80,7 +81,7 @@ func TestTLSWithChannelBinding(t *testing.T) {
 
 	remoteServer, remoteClient := testsupport.OpenTCPPair(t)
 	go r.server.serveConnection(t.Context(), remoteConn{remoteServer})
-	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader"}}).Encode(nil)
+	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: pgwire.ProtocolVersion, Parameters: map[string]string{"user": "reader"}}).Encode(nil)
 	_, _ = remoteClient.Write(startup)
 	if response, _ := io.ReadAll(remoteClient); !strings.Contains(string(response), "requires TLS") {
 		t.Errorf("client on another host without TLS: got %q", response)

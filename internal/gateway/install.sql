@@ -137,7 +137,7 @@ END $$;
 -- The planner does not inline a recursive call, so the inner set_config is the built-in one, provided that its arguments are plain parameters.
 -- It always inlines the outer body, which uses each argument once.
 CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURNS text LANGUAGE sql COST 1
-RETURN CASE WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream[.]|transaction_isolation$)'
+RETURN CASE WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '[.]|^transaction_isolation$'
     THEN slipstream.report_assignment($1, $2) ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);
 

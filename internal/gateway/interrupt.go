@@ -3,8 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"io"
-	"net"
 	"time"
 
 	"slipstream/internal/pgwire"
@@ -138,16 +136,8 @@ func (s *session) cancelWork(cause *pgwire.Error) {
 	if !s.isExecuting.Load() {
 		return
 	}
-	conn, err := net.DialTimeout("unix", s.backend.socketPath, cancelTimeout)
-	if err != nil {
-		return // The store is down, and the session is about to notice.
-	}
-	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(cancelTimeout))
-	body := pgwire.EncodeUint32(cancelRequestCode) + pgwire.EncodeUint32(s.backend.processID) + s.backend.cancelKey
-	if _, err := io.WriteString(conn, pgwire.EncodeUint32(uint32(4+len(body)))+body); err == nil {
-		_, _ = io.Copy(io.Discard, conn)
-	}
+	// After an error the store is down, and the session is about to notice.
+	_ = pgwire.SendCancelRequest("unix", s.backend.socketPath, pgwire.CancelKey{ProcessID: s.backend.processID, Secret: s.backend.cancelKey}, cancelTimeout)
 }
 
 // terminate ends an established session from another goroutine, whatever it is waiting for.

@@ -153,6 +153,9 @@ func (s *session) handleParse(message []byte, fields *pgwire.FieldReader) {
 	if prepared.Kind.IsForwarded() {
 		s.inspectParameterTypes(&prepared.Statement, fields.Rest)
 	}
+	if s.router.isActive() && len(name) > 0 {
+		prepared.source = string(message)
+	}
 	// The entry must not keep the whole message alive.
 	text := prepared.Text
 	prepared.Text, prepared.Name = "", strings.Clone(prepared.Name)

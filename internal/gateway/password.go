@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"crypto"
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
 	"regexp"
@@ -17,15 +15,7 @@ import (
 
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
-)
-
-// Codes of authentication requests.
-const (
-	authenticationOK           = 0
-	authenticationMD5          = 5
-	authenticationSASL         = 10
-	authenticationSASLContinue = 11
-	authenticationSASLFinal    = 12
+	"slipstream/internal/pgwire/routerlink"
 )
 
 const (
@@ -53,15 +43,17 @@ func (s *session) checkPassword(database string) bool {
 		s.server.config.Logger.Info("the host rules refused a client", "reason", refusal.Message)
 		s.abort(refusal)
 	} else if method == hba.MethodTrust && s.login.roleOID != 0 {
-		isCorrect = true
-	} else if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); isMD5 && method != hba.MethodSCRAM {
+		return true
+	} else if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); s.router.hello.Purpose == routerlink.PurposeSession {
+		isCorrect = (!isMD5 || method != hba.MethodSCRAM) && s.checkTicket()
+	} else if isMD5 && method != hba.MethodSCRAM {
 		isCorrect = s.exchangeMD5(hash)
 	} else {
 		isCorrect = s.exchangeSCRAM()
 	}
-	if !isCorrect && s.fatalError == nil {
+	if s.login.hasProvenPassword = isCorrect; !isCorrect && s.fatalError == nil {
 		s.server.metrics.failedLogins.Inc()
-		s.server.config.Logger.Info("password authentication failed", "role", s.login.name, "client", s.socket.RemoteAddr().String())
+		s.server.config.Logger.Info("password authentication failed", "role", s.login.name, "client", s.login.peer.Address)
 		s.abort(pgwire.NewError(pgerrcode.InvalidPassword, "password authentication failed for user %q", s.login.name))
 	}
 	return s.fatalError == nil
@@ -70,17 +62,19 @@ func (s *session) checkPassword(database string) bool {
 // requestPassword sends an authentication request and returns the body of the client's answer.
 func (s *session) requestPassword(code uint32, data ...string) []byte {
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(code), strings.Join(data, ""))
-	if messageType := s.readHandshakeBytes(1)[0]; messageType != 'p' {
-		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "expected a password response, got message type %d", messageType))
+	if s.flushClient(); s.fatalError != nil {
+		return nil
 	}
-	return s.readHandshakeBody()
+	response, err := pgwire.ReadPasswordResponse(s.client)
+	s.checkHandshake(err)
+	return response
 }
 
 func (s *session) exchangeMD5(hash string) bool {
 	salt := make([]byte, 4)
 	_, _ = rand.Read(salt)
 	expected := md5.Sum(append([]byte(hash), salt...))
-	response := s.requestPassword(authenticationMD5, string(salt))
+	response := s.requestPassword(pgwire.AuthenticationMD5, string(salt))
 	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+pgwire.Terminator)) == 1
 }
 
@@ -101,12 +95,12 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 }
 
 func (s *session) exchangeSCRAM() bool {
-	offersBinding := s.login.channelBinding != nil
+	offersBinding := s.login.peer.ChannelBinding != nil
 	mechanisms := scramMechanism + pgwire.Terminator
 	if offersBinding {
 		mechanisms = scramPlusMechanism + pgwire.Terminator + mechanisms
 	}
-	fields := pgwire.FieldReader{Rest: s.requestPassword(authenticationSASL, mechanisms, pgwire.Terminator)}
+	fields := pgwire.FieldReader{Rest: s.requestPassword(pgwire.AuthenticationSASL, mechanisms, pgwire.Terminator)}
 	mechanism := string(fields.ReadCString())
 	first := scramFirstPattern.FindStringSubmatch(string(fields.ReadValue()))
 	if first == nil {
@@ -116,7 +110,7 @@ func (s *session) exchangeSCRAM() bool {
 	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
 	switch {
 	case mechanism == scramPlusMechanism && bindingFlag == 'p' && offersBinding:
-		bindingData += string(s.login.channelBinding)
+		bindingData += string(s.login.peer.ChannelBinding)
 	case mechanism == scramMechanism && (bindingFlag == 'n' || bindingFlag == 'y' && !offersBinding):
 	default:
 		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "SCRAM mechanism or channel binding negotiation error"))
@@ -125,7 +119,7 @@ func (s *session) exchangeSCRAM() bool {
 
 	verifier := s.getSCRAMVerifier()
 	serverFirst := "r=" + nonce + ",s=" + verifier.salt + ",i=" + verifier.iterations
-	final := scramFinalPattern.FindStringSubmatch(string(s.requestPassword(authenticationSASLContinue, serverFirst)))
+	final := scramFinalPattern.FindStringSubmatch(string(s.requestPassword(pgwire.AuthenticationSASLContinue, serverFirst)))
 	if final == nil || string(decodeBase64(final[2])) != bindingData || final[3] != nonce {
 		return false
 	}
@@ -135,7 +129,7 @@ func (s *session) exchangeSCRAM() bool {
 	if storedKey := sha256.Sum256(clientKey); subtle.ConstantTimeCompare(storedKey[:], verifier.storedKey) != 1 {
 		return false
 	}
-	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(authenticationSASLFinal),
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(pgwire.AuthenticationSASLFinal),
 		"v=", base64.StdEncoding.EncodeToString(computeHMAC(verifier.serverKey, transcript)))
 	return true
 }
@@ -153,23 +147,4 @@ func decodeBase64(text string) []byte {
 		return nil
 	}
 	return decoded
-}
-
-// hashCertificate returns the tls-server-end-point channel binding data (RFC 5929), or nil if the
-// certificate's signature algorithm defines none.
-func hashCertificate(certificate *x509.Certificate) []byte {
-	var algorithm crypto.Hash
-	switch certificate.SignatureAlgorithm {
-	case x509.SHA1WithRSA, x509.ECDSAWithSHA1, x509.SHA256WithRSA, x509.ECDSAWithSHA256:
-		algorithm = crypto.SHA256
-	case x509.SHA384WithRSA, x509.ECDSAWithSHA384:
-		algorithm = crypto.SHA384
-	case x509.SHA512WithRSA, x509.ECDSAWithSHA512:
-		algorithm = crypto.SHA512
-	default:
-		return nil
-	}
-	hash := algorithm.New()
-	hash.Write(certificate.Raw)
-	return hash.Sum(nil)
 }

@@ -180,17 +180,17 @@ func FuzzMessages(f *testing.F) {
 // FuzzHandshake checks that no input authenticates without the password.
 func FuzzHandshake(f *testing.F) {
 	r := startReplica(f)
-	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader", "database": pgtest.Database}}).Encode(nil)
+	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: pgwire.ProtocolVersion, Parameters: map[string]string{"user": "reader", "database": pgtest.Database}}).Encode(nil)
 	first, _ := (&pgproto3.SASLInitialResponse{AuthMechanism: scramMechanism, Data: []byte("n,,n=,r=nonce")}).Encode(startup)
 	f.Add(pgwire.AppendMessage(first, 'p', "c=biws,r=nonce,p=AAAA"))
-	f.Add(append([]byte(pgwire.EncodeUint32(8)+pgwire.EncodeUint32(sslRequestCode)), startup...))
-	f.Add([]byte(pgwire.EncodeUint32(16) + pgwire.EncodeUint32(cancelRequestCode) + "12345678"))
+	f.Add(append([]byte(pgwire.EncodeUint32(8)+pgwire.EncodeUint32(pgwire.SSLRequestCode)), startup...))
+	f.Add([]byte(pgwire.EncodeUint32(16) + pgwire.EncodeUint32(pgwire.CancelRequestCode) + "12345678"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		conn, err := net.Dial("tcp", r.server.Address())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if output := exchangeBytes(t, conn, input); strings.Contains(output, string(pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(authenticationOK)))) {
+		if output := exchangeBytes(t, conn, input); strings.Contains(output, string(pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK)))) {
 			t.Fatalf("authenticated: %q", output)
 		}
 	})

@@ -22,6 +22,8 @@ type preparedStatement struct {
 	analysis       analysis
 	// isFromSQL is set if PREPARE created the statement. Text, if it is kept, is then what follows the name.
 	isFromSQL bool
+	// source is the Parse or Query message that created the statement, if the client is a router.
+	source string
 }
 
 func (p *preparedStatement) getSize() int {
@@ -84,6 +86,8 @@ func (s *session) setStatement(name string, prepared *preparedStatement) {
 type registry[Entry interface{ getSize() int }] struct {
 	entries map[string]Entry
 	size    int
+	// changedNames, unless it is nil, collects the names that have been set or removed, except the empty one.
+	changedNames map[string]bool
 }
 
 func (r *registry[Entry]) checkCapacity(added Entry) *pgwire.Error {
@@ -100,6 +104,7 @@ func (r *registry[Entry]) set(name string, entry Entry) {
 		r.entries = make(map[string]Entry)
 	}
 	r.entries[name] = entry
+	r.noteChange(name)
 	r.size += entry.getSize()
 }
 
@@ -107,10 +112,22 @@ func (r *registry[Entry]) remove(name string) {
 	if previous, ok := r.entries[name]; ok {
 		r.size -= previous.getSize()
 		delete(r.entries, name)
+		r.noteChange(name)
+	}
+}
+
+func (r *registry[Entry]) noteChange(name string) {
+	if r.changedNames != nil && name != "" {
+		r.changedNames[name] = true
 	}
 }
 
 func (r *registry[Entry]) removeAll() {
+	if r.changedNames != nil {
+		for name := range r.entries {
+			r.noteChange(name)
+		}
+	}
 	clear(r.entries)
 	r.size = 0
 }

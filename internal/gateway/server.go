@@ -97,6 +97,7 @@ type Config struct {
 	// Store returns the store's address, or the reason why it accepts no clients.
 	Store           func() (StoreAddress, error)
 	ParallelWorkers ParallelWorkerFinder
+	Routers         RouterConfig
 
 	// interruptTimeout replaces the constant of that name in a test that must outlast a pause of the machine.
 	interruptTimeout time.Duration
@@ -114,6 +115,7 @@ type Server struct {
 	catalog     *catalog
 	definitions *definitionCache
 	metrics     metrics
+	routers     routerState
 	// failures limits the warnings that every connection could repeat.
 	failures errorlog.Limiter
 	// loops is nil if Config.DisableCPUPinning is set.

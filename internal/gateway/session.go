@@ -20,7 +20,7 @@ import (
 
 const (
 	clientBufferSize = 8 << 10
-	maxMessageSize   = 16 << 20
+	maxMessageSize   = pgwire.MaxMessageSize
 	// Messages above largeMessageSize share largeMessageBudget, which bounds the gateway's memory.
 	largeMessageSize   = 64 << 10
 	largeMessageBudget = 4 * maxMessageSize
@@ -54,6 +54,7 @@ type session struct {
 	backend              backend
 	login                login
 	cancelKey            string
+	router               routerSession
 
 	statements  registry[*preparedStatement]
 	portals     registry[portal]
@@ -162,7 +163,11 @@ func (s *session) relayMessages() (shouldMove bool) {
 		}
 		s.handleInterruption()
 		s.isFlushed = message[0] == 'H'
-		s.handleMessage(message)
+		if s.router.isActive() {
+			s.handleRouterMessage(message)
+		} else {
+			s.handleMessage(message)
+		}
 		if s.reservedBytes > 0 {
 			s.isLargeMessageQueued = true
 			s.drain()
@@ -315,6 +320,7 @@ func (s *session) finishGroup() {
 	} else {
 		s.endTransaction(true)
 	}
+	s.reportToRouter()
 	s.restartIdleTimer()
 	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
 		s.abort(pgwire.NewError(pgerrcode.InternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
@@ -433,6 +439,7 @@ func (s *session) close() {
 		s.fatalError = cause
 	}
 	if s.fatalError != nil {
+		s.reportStoreLoss()
 		s.clientOutput = s.fatalError.AppendResponse(s.clientOutput, "FATAL")
 	}
 	_ = s.socket.SetWriteDeadline(time.Now().Add(closeTimeout))

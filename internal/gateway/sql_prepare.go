@@ -18,6 +18,9 @@ func makeSQLStatement(words []statement.TokenHash, commands statement.CodeComman
 
 func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
 	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
+	if s.router.isActive() && prepare.Text != "" {
+		prepared.source = string(pgwire.AppendMessage(nil, 'Q', prepare.Text, pgwire.Terminator))
+	}
 	s.recordAnalysis(prepared, parsed, prepare.Definition, nil)
 	s.recordSQLStatement(prepare.Name, prepared)
 }

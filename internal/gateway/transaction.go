@@ -119,6 +119,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	if (effects.isPossible || t.hasSavepoint) && !s.finishEarlierExecutions() || effects.isPossible && !s.checkInterruption() {
 		return
 	}
+	if s.router.isActive() && !s.noteRoutedStatement(next, assignments) {
+		return
+	}
 	if name := truncateName(next.Name); next.Command == statement.CommandExecute && !s.checkParameterTypes(name, s.findStatement([]byte(name))) {
 		return
 	}
@@ -290,6 +293,8 @@ func (s *session) discardAll() {
 	}
 	s.rollbackBlock()
 	s.backend.queueBoundaryCommand("DISCARD ALL")
+	s.router.hasChangedSettings = true
+	s.router.noteCommit()
 	s.backend.forgetBoundaries()
 	s.settings.isCurrent = false
 	s.login.resolution.invalidateRole()
@@ -361,4 +366,5 @@ func (s *session) queueCommit() {
 		s.backend.queueBoundaryCommand("UNLISTEN *") // A function can hide its LISTEN from the trace.
 	}
 	s.backend.queueBoundaryCommand("COMMIT")
+	s.router.noteCommit()
 }

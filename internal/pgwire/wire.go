@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+
+	"github.com/jackc/pgerrcode"
 )
 
 const (
 	// MaxNameSize is where PostgreSQL truncates the names of statements and portals.
 	MaxNameSize = 63
+	// MaxMessageSize bounds a client's message.
+	MaxMessageSize = 16 << 20
 )
 
 // HeaderSize is the size of a message's type byte and length.
@@ -43,6 +47,32 @@ func (r *MessageReader) Fill(maxSize int) error {
 		return nil
 	}
 	return err
+}
+
+// ReadMessage returns the next message with its header. It is valid until the next read.
+func (r *MessageReader) ReadMessage(maxSize int) ([]byte, error) {
+	for {
+		if unread := r.Unread(); len(unread) >= HeaderSize {
+			size := GetMessageSize(unread)
+			if size < HeaderSize || size > maxSize {
+				return nil, NewError(pgerrcode.ProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxSize)
+			}
+			if size <= len(unread) {
+				r.Start += size
+				return unread[:size], nil
+			}
+		}
+		if err := r.Fill(maxSize); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Shrink reduces a buffer that has grown beyond size, as far as the unread input allows.
+func (r *MessageReader) Shrink(size int) {
+	if len(r.buffer) > size && len(r.Unread()) <= size {
+		r.Resize(size)
+	}
 }
 
 func (r *MessageReader) Resize(size int) {

@@ -41,6 +41,8 @@ type ClientConfig struct {
 	LastHeartbeatPath string
 	// OnSource, if set, receives wire.Reply.IsSourceWAL before a Subscription queues any record of that relay. It must not block.
 	OnSource func(isWAL bool)
+	// OnLineage, if set, receives a lineage that contains the subscriber's position, before any record of a new timeline. It must not block.
+	OnLineage func(change.Lineage)
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
 	// most position. It covers earlier tokens too. It is called whether or not Next is, and must not block.
 	OnFresh func(token uint64, position change.Position)

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -149,6 +150,10 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 		records = records[1:]
 	}
 	if len(records) > 0 && records[0].Kind == change.KindReset {
+		if history := records[0].History; s.lineage.CheckPosition(history, 0) != nil {
+			fork := change.Fork{Timeline: progress.History.Timeline, Position: progress.After}
+			s.setLineage(change.Lineage{History: history, Forks: append(slices.Clone(s.lineage.Forks), fork)})
+		}
 		progress.History = records[0].History
 	}
 	for index := range records {

@@ -52,6 +52,7 @@ type Subscription struct {
 	mutex sync.Mutex
 	// progress is the Hello that continues exactly after the last queued record.
 	progress wire.Hello
+	lineage  change.Lineage
 	queue    []change.Record
 	// frames hold the records of queue if keepsFrames is set.
 	frames      []changelog.Frame
@@ -160,6 +161,13 @@ func (s *Subscription) Close() {
 	<-s.finished
 }
 
+// setLineage requires mutex.
+func (s *Subscription) setLineage(lineage change.Lineage) {
+	if s.lineage = lineage; s.config.OnLineage != nil {
+		s.config.OnLineage(lineage)
+	}
+}
+
 func (s *Subscription) getProgress() wire.Hello {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -237,6 +245,7 @@ func (s *Subscription) acceptConnection(conn *connection) {
 	s.status.Connected, s.status.Address, s.status.LastError = true, conn.address, nil
 	s.status.MarksRoleChanges = conn.reply.MarksRoleChanges
 	history := conn.reply.Lineage.History
+	s.setLineage(conn.reply.Lineage)
 	if !conn.reply.IsResumed {
 		// The relay has checked that both the subscriber's position and its own log are in this history.
 		s.progress.Bookmark, s.progress.History = conn.reply.Bookmark, history

@@ -57,6 +57,8 @@ type Config struct {
 	DisableCPUPinning  bool
 	// AdminTokenFile admits operators on other machines to the endpoints of package operator.
 	AdminTokenFile string
+	// RouterTokenFile authenticates routers. Without it none is accepted.
+	RouterTokenFile string
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted,
 	// so that a load balancer notices before a client does.
 	DrainDelay time.Duration
@@ -84,6 +86,7 @@ type node struct {
 	medium         *storefiles.Medium
 	timelines      *primary.TimelineGuard
 	relaySource    relaySource
+	historyTracker historyTracker
 	// ambiguousKeys is shared by all Stores.
 	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
@@ -165,7 +168,7 @@ func Run(ctx context.Context, config Config) error {
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
-		Logger: n.logger, Registerer: registry,
+		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(),
 	}); err != nil {
 		return err
 	}

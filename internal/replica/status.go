@@ -73,6 +73,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	}
 	n.mutex.Unlock()
 	status.DefaultStalenessOverride = n.formatStalenessOverride()
+	status.RouterURLs = n.gateway.ListRouterURLs()
 	status.NextAction = nextActions[status.State]
 	if n.isStoreRunning() {
 		status.StorePID = n.server.PID()

@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"cmp"
+	"crypto/tls"
 	"log/slog"
 	"sync"
 
@@ -27,6 +28,14 @@ func NewReloader[T any](logger *slog.Logger, read func() (T, error)) (*Reloader[
 // NewTokenReloader follows the token in path. The token is "" if path is empty, and never otherwise.
 func NewTokenReloader(logger *slog.Logger, path string) (*Reloader[string], error) {
 	return NewReloader(logger, func() (string, error) { return ReadToken(path) })
+}
+
+// NewCertificateReloader follows a certificate chain and its key. It returns nil if both paths are empty.
+func NewCertificateReloader(logger *slog.Logger, certificatePath, keyPath string) (*Reloader[tls.Certificate], error) {
+	if certificatePath == "" && keyPath == "" {
+		return nil, nil
+	}
+	return NewReloader(logger, func() (tls.Certificate, error) { return ReadCertificate(certificatePath, keyPath) })
 }
 
 // Load returns the present content, or the last valid one while the files are invalid or half replaced.

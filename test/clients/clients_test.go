@@ -54,7 +54,17 @@ func parseEndpoint(t testing.TB, dsn string) endpoint {
 func TestClients(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{Fixture: fixture})
-	e := &environment{cluster: cluster, primary: parseEndpoint(t, cluster.PrimaryDSN), replica: parseEndpoint(t, cluster.Replicas[0].DSN())}
+	testAllClients(t, cluster, cluster.Replicas[0].DSN())
+}
+
+func TestClientsThroughRouter(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Fixture: fixture, ReplicaCount: 2, RouterCount: 1})
+	testAllClients(t, cluster, cluster.Routers[0].DSN())
+}
+
+func testAllClients(t *testing.T, cluster *clustertest.Cluster, dsn string) {
+	e := &environment{cluster: cluster, primary: parseEndpoint(t, cluster.PrimaryDSN), replica: parseEndpoint(t, dsn)}
 	for name, test := range map[string]func(*testing.T, *environment){
 		"psql": testPsql, "pg_dump": testPgDump, "pgbench": testPgbench, "pgx": testPgx, "lib_pq": testLibPQ,
 		"node_postgres": testNodePostgres, "jdbc": testJDBC, "psycopg": testPsycopg, "pgbouncer": testPgBouncer,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,9 +118,13 @@ func testLibPQ(t *testing.T, e *environment) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		defer cancel()
-		observer := clustertest.Connect(t, e.replica.getURL())
+		var observers []*pgx.Conn
+		for _, node := range e.cluster.Replicas {
+			observers = append(observers, clustertest.Connect(t, parseEndpoint(t, node.DSN()).getURL()))
+		}
+		const runningSQL = "SELECT count(*) = 1 FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(601)' AND wait_event = 'PgSleep'"
 		pgtest.WaitUntil(t, "the query is running", func() bool {
-			return pgtest.QueryValue[bool](t, observer, "SELECT count(*) = 1 FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(601)' AND wait_event = 'PgSleep'")
+			return slices.ContainsFunc(observers, func(observer *pgx.Conn) bool { return pgtest.QueryValue[bool](t, observer, runningSQL) })
 		})
 	}()
 	_, err = replica.ExecContext(ctx, "SELECT pg_sleep(601)")

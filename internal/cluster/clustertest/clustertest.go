@@ -33,6 +33,7 @@ const (
 type Options struct {
 	// RelayCount and ReplicaCount default to 1. A negative value means none.
 	RelayCount, ReplicaCount int
+	RouterCount              int
 	// Source is "wal", "pgoutput" or, by default, "auto".
 	Source string
 	// Fixture is SQL that runs on the primary, in one transaction, before any node starts.
@@ -105,6 +106,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	started, err := cluster.Start(ctx, cluster.Options{
 		Directory: t.TempDir(), Executable: executable, PrimaryDSN: options.PrimaryDSN, Source: options.Source,
 		RelayCount: max(0, cmp.Or(options.RelayCount, 1)), ReplicaCount: max(0, cmp.Or(options.ReplicaCount, 1)),
+		RouterCount:     options.RouterCount,
 		PrimarySettings: GetSmallPrimarySettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
 		InitdbArguments: options.InitdbArguments, StoreMedium: cmp.Or(options.StoreMedium, storefiles.Kind(os.Getenv("SLIPSTREAM_TEST_STORE_MEDIUM")), storefiles.Disk),
 		PreparePrimary: func(ctx context.Context, dsn string) error {
@@ -254,6 +256,12 @@ func (c *Cluster) GetReplicaStatus(t testing.TB, index int) admin.ReplicaStatus 
 func (c *Cluster) GetRelayStatus(t testing.TB, index int) admin.RelayStatus {
 	t.Helper()
 	return getStatus[admin.RelayStatus](t, c.Relays[index])
+}
+
+// GetRouterStatus returns a router's /status.
+func (c *Cluster) GetRouterStatus(t testing.TB, index int) admin.RouterStatus {
+	t.Helper()
+	return getStatus[admin.RouterStatus](t, c.Routers[index])
 }
 
 func getStatus[T any](t testing.TB, node *cluster.Node) (status T) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -199,13 +198,4 @@ func resolveWildcard(address string, remote net.Addr) string {
 		return address
 	}
 	return net.JoinHostPort(getHost(remote.String()), port)
-}
-
-func resolveWildcardURL(text string, remote net.Addr) string {
-	parsed, err := url.Parse(text)
-	if err != nil {
-		return text
-	}
-	parsed.Host = resolveWildcard(parsed.Host, remote)
-	return parsed.String()
 }

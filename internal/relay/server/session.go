@@ -176,7 +176,7 @@ func (s *session) getStatus() admin.SubscriberStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	remote := s.socket.RemoteAddr()
-	adminURL := resolveWildcardURL(s.hello.AdminURL, remote)
+	adminURL := admin.ResolveWildcardHost(s.hello.AdminURL, getHost(remote.String()))
 	if host := getHost(remote.String()); host != getHost(s.socket.LocalAddr().String()) {
 		adminURL = admin.ReplaceLoopbackHost(adminURL, host)
 	}

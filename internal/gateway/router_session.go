@@ -1,0 +1,212 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/change"
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/snapshot"
+)
+
+// permitTimeout bounds the wait for routerlink.TypePermit.
+const permitTimeout = 5 * time.Second
+
+// routerSession is the state of a session whose client is a router. It is zero for any other.
+//
+// The gateway reports what statements have done to the session, and the router gives another connection the same state with
+// ordinary statements. State that the reports cannot express pins the session to this connection.
+type routerSession struct {
+	hello         routerlink.Hello
+	localPassword string
+	permits       chan struct{}
+	// hasExternalState is set once a statement may have run dblink, or a function may have changed the prepared statements.
+	hasExternalState bool
+	// statementsWithoutSource holds the names of the prepared statements whose text is unknown.
+	statementsWithoutSource map[string]bool
+	settingChanges
+
+	// These describe the requests since the last report.
+	lacksSnapshot, hasReadCatalog, hasReadTypes bool
+}
+
+func (r *routerSession) isActive() bool { return r.hello.Purpose == routerlink.PurposeSession }
+
+// handleRouterMessage is handleMessage for a router's connection.
+func (s *session) handleRouterMessage(message []byte) {
+	switch message[0] {
+	case routerlink.TypeAttach:
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+		if attach := routerlink.ReadAttach(&fields); fields.IsMalformed || s.transaction.isExplicit {
+			s.abort(pgwire.ErrMalformedMessage)
+		} else {
+			s.attachSession(attach)
+		}
+	case 'H':
+		s.drain()
+		report := routerlink.Report{IsFlush: true, Failure: s.classifyFailure(), IsPinned: s.isPinned()}
+		s.clientOutput = report.AppendMessage(s.clientOutput)
+		s.flushClient()
+	default:
+		s.handleMessage(message)
+	}
+}
+
+// attachSession waits until the published snapshot contains all that the router's session has seen. Later snapshots then do too.
+func (s *session) attachSession(attach routerlink.Attach) {
+	if err := s.waitForPoint(attach); err != nil {
+		s.abort(convertError(err))
+		return
+	}
+	s.statements.remove("")
+	s.settings.minPositionStatedAt = snapshot.Now() // An equal value of another session can be from another timeline.
+	if attach.IsFailed || attach.Interruption != nil {
+		s.rollbackBlock()
+		s.transaction = transaction{isExplicit: true, isFailed: attach.IsFailed, interruption: attach.Interruption}
+	}
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, routerlink.TypeAttached)
+	s.reportPosition() // The next transaction can continue a retained block.
+}
+
+func (s *session) waitForPoint(attach routerlink.Attach) error {
+	seen, publisher := attach.Seen, s.server.config.Publisher
+	if seen.Position == 0 {
+		return nil
+	}
+	history := s.server.config.Routers.GetHistory()
+	err := history.CheckPosition(seen.History, seen.Position)
+	if err == nil && seen.History == history.History && history.ReusedAt != 0 && snapshot.Now().Sub(history.ReusedAt) < attach.SeenAge {
+		err = change.ErrRestored
+	}
+	if err != nil {
+		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
+		if status := publisher.GetStatus(); !status.StalenessKnown || status.Staleness > DefaultMaxStaleness || history.CheckTimeline(seen.History) != nil {
+			return &snapshot.RefusedError{Reason: "it is not known to have what the session has read: " + err.Error()}
+		}
+		return &pgwire.Error{Code: routerlink.CodeHistoryLost, Hint: "Connect again.",
+			Message: "terminating connection because the primary has lost commits that the session may have read: " + err.Error()}
+	}
+	if publisher.GetStatus().Position >= seen.Position {
+		return nil
+	}
+	if s.rollbackBlock(); !s.readSettings() {
+		return errors.New("could not read the session's settings")
+	}
+	requirement := snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, MinPosition: seen.Position,
+		WaitTimeout: max(s.settings.requirement.WaitTimeout, minAttachWait)}
+	err = s.runWait(func(ctx context.Context) error { return publisher.WaitForRequirement(ctx, requirement) })
+	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok && refused.Cause == snapshot.CauseMinPosition {
+		refused.Reason = "its snapshot is before position " + seen.Position.String() + ", which the session has read"
+	}
+	return err
+}
+
+// minAttachWait applies even with a shorter slipstream.wait_timeout, because the client has not asked for the move.
+const minAttachWait = time.Second
+
+// reportPosition precedes the results of the current block. The history is read last, so it contains the snapshot.
+func (s *session) reportPosition() {
+	if lease := s.block.Load().getLease(); lease != nil && s.router.isActive() {
+		position := lease.Progress().Position
+		s.clientOutput = routerlink.Point{History: s.server.config.Routers.GetHistory().History, Position: position}.AppendMessage(s.clientOutput)
+	}
+}
+
+var typeCatalogWords = statement.AppendWords(nil, "pg_type regtype to_regtype")
+
+// noteRoutedStatement precedes the execution of a forwarded statement, and reports whether it may run.
+func (s *session) noteRoutedStatement(next *statement.Statement, assignments []statement.Assignment) bool {
+	r := &s.router
+	r.noteAssignments(assignments)
+	if next.Kind != statement.Query {
+		return true
+	}
+	if next.ReadsSystemRelation || next.HasEffects {
+		r.hasReadCatalog = r.hasReadCatalog || next.ReadsSystemRelation
+		r.hasReadTypes = r.hasReadTypes ||
+			slices.ContainsFunc(next.Words, func(word statement.TokenHash) bool { return slices.Contains(typeCatalogWords, word) })
+	}
+	found := s.block.Load().latestEffects
+	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
+}
+
+// waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.
+func (s *session) waitForPermit() bool {
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, routerlink.TypeExternalEffect)
+	s.flushClient()
+	if err := s.runWait(func(ctx context.Context) error {
+		select {
+		case <-s.router.permits:
+			return nil
+		case <-time.After(permitTimeout):
+			return pgwire.NewError(pgerrcode.ConnectionFailure, "the router did not confirm within %s that it will not repeat the statement", permitTimeout)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}); err != nil {
+		s.fail(convertError(err))
+		return false
+	}
+	s.router.hasExternalState = true
+	return true
+}
+
+// reportToRouter precedes ReadyForQuery.
+func (s *session) reportToRouter() {
+	r := &s.router
+	if !r.isActive() || s.fatalError != nil {
+		return
+	}
+	report := routerlink.Report{Failure: s.classifyFailure(), HasReadCatalog: r.hasReadCatalog, HasReadTypes: r.hasReadTypes}
+	r.lacksSnapshot, r.hasReadCatalog, r.hasReadTypes = false, false, false
+	if r.hasChangedSettings && !s.transaction.isExplicit {
+		s.exportSettings(&report)
+	}
+	for name := range s.statements.changedNames {
+		changed := routerlink.StatementChange{Name: name}
+		delete(r.statementsWithoutSource, name)
+		if prepared := s.statements.entries[name]; prepared != nil {
+			if changed.Source = prepared.source; changed.Source == "" {
+				addToSet(&r.statementsWithoutSource, name)
+			}
+		}
+		report.Statements = append(report.Statements, changed)
+	}
+	clear(s.statements.changedNames)
+	report.IsPinned, report.IsPrivate = s.isPinned(), r.hasComputedSQL
+	s.clientOutput = report.AppendMessage(s.clientOutput)
+}
+
+func (s *session) isPinned() bool {
+	r := &s.router
+	return r.hasExternalState || s.hasRandomSeed || len(s.materializedCursors) > 0 || len(r.statementsWithoutSource) > 0 ||
+		r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
+}
+
+// classifyFailure leaves the error to the client if a savepoint can revive the transaction, which a failed move would lose.
+func (s *session) classifyFailure() routerlink.Failure {
+	switch {
+	case !s.hasError || s.transaction.hasSavepoint:
+		return routerlink.FailureNone
+	case s.errorCode == pgerrcode.SnapshotTooOld:
+		return routerlink.FailureStale
+	case s.errorCode == pgerrcode.SerializationFailure:
+		return routerlink.FailureConflict
+	case s.errorCode == pgerrcode.ObjectNotInPrerequisiteState, s.router.lacksSnapshot:
+		return routerlink.FailureMissing
+	}
+	return routerlink.FailureNone
+}
+
+// reportStoreLoss precedes the session's fatal error.
+func (s *session) reportStoreLoss() {
+	if s.router.isActive() && s.isInGroup && s.fatalError.Code == pgerrcode.AdminShutdown && s.fatalError != errShutdown {
+		s.clientOutput = (&routerlink.Report{Failure: routerlink.FailureStoreLost}).AppendMessage(s.clientOutput)
+	}
+}

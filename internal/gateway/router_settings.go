@@ -1,0 +1,250 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+)
+
+// maxPlaceholderCount bounds the custom parameters that a session's reports follow. More pin it.
+const maxPlaceholderCount = 1024
+
+// settingChanges tracks when a routed session's settings have to be read from its backend, and under which names.
+// PostgreSQL lists every setting except the placeholders of custom parameters, whose names the gateway has to collect.
+type settingChanges struct {
+	// hasChangedSettings is set from a statement that may change a setting or create a placeholder to the next export.
+	hasChangedSettings bool
+	// hasUnreportedCommit is set if such a change has been committed.
+	hasUnreportedCommit bool
+	// hasUnknownPlaceholder is set once a SET command may have assigned a custom parameter whose name is unknown.
+	hasUnknownPlaceholder bool
+	// hasComputedSQL is set once SQL has run whose text is unknown. No other client may then get the connection.
+	hasComputedSQL bool
+	// placeholders has the names that may exist, with true for those that the last export has found.
+	placeholders map[string]bool
+}
+
+var placeholderNamePattern = regexp.MustCompile(`^[a-z0-9_$.]{1,127}$`)
+
+func (c *settingChanges) noteCommit() { c.hasUnreportedCommit = c.hasChangedSettings }
+
+func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
+	for _, assignment := range assignments {
+		c.hasChangedSettings = c.hasChangedSettings || !assignment.IsLocal || !assignment.Name.IsKnown
+		if assignment.Name.IsKnown {
+			c.noteName(statement.LowerASCII(assignment.Name.Value))
+		}
+	}
+}
+
+// noteName records the name in a SET command, or one that the store has reported for a call of set_config.
+func (c *settingChanges) noteName(name string) {
+	if !strings.Contains(name, ".") || isGatewaySetting(name) || c.placeholders[name] {
+		return
+	}
+	c.hasChangedSettings = true
+	if len(c.placeholders) >= maxPlaceholderCount || !placeholderNamePattern.MatchString(name) {
+		c.hasUnknownPlaceholder = true
+		return
+	}
+	if c.placeholders == nil {
+		c.placeholders = map[string]bool{}
+	}
+	c.placeholders[name] = false
+}
+
+// isGatewaySetting reports whether a lower-case name is one that the gateway assigns, or reports from its own copy.
+func isGatewaySetting(name string) bool {
+	return strings.HasPrefix(name, settingPrefix) || strings.HasPrefix(name, "slipstream_gateway.") || statement.IsTransactionMode(name)
+}
+
+// noteHiddenAssignments covers the settings that a query with the effects found can change through functions.
+func (s *session) noteHiddenAssignments(query *statement.Statement, found statementEffects) bool {
+	if !query.HasEffects && found&changesSettings == 0 {
+		return true
+	}
+	routines, c := s.loadRoutines(), &s.router.settingChanges
+	if routines == nil {
+		return false
+	}
+	query = s.resolveExecute(query)
+	if slices.ContainsFunc(query.Words, func(word statement.TokenHash) bool { return routines.nativeCallers[word] }) {
+		c.hasChangedSettings = true
+	}
+	if found&changesSettings == 0 {
+		return !s.hasError
+	}
+	isComputed := found&computesSQL != 0
+	isInRoutine := isComputed || s.definitionIndex.hasDefinitionWithTrait(query.Words, changesSettings)
+	callsOnlyVisibly := !isInRoutine && query.Command == statement.CommandOther && countWord(query.Words, setConfigWord) == len(query.Assignments)
+	c.hasChangedSettings, c.hasComputedSQL = c.hasChangedSettings || !callsOnlyVisibly, c.hasComputedSQL || isComputed
+	if (isComputed || query.Command == statement.CommandDo) && slices.Contains(query.Words, setWord) || isInRoutine && routines.computesName {
+		c.hasUnknownPlaceholder = true
+	} else if isInRoutine {
+		for _, name := range routines.assignedNames {
+			c.noteName(name)
+		}
+	}
+	return !s.hasError
+}
+
+var setWord, setConfigWord = statement.AppendWords(nil, "set")[0], statement.AppendWords(nil, "set_config")[0]
+
+func countWord(words []statement.TokenHash, counted statement.TokenHash) (count int) {
+	for _, word := range words {
+		if word == counted {
+			count++
+		}
+	}
+	return count
+}
+
+// exportSettings adds the session's settings to report, between two transactions. If it fails, as by the client's own
+// statement_timeout, the client gets no error, and the session is pinned until an export succeeds.
+func (s *session) exportSettings(report *routerlink.Report) {
+	c := &s.router.settingChanges
+	hadError, errorCode, outputSize := s.hasError, s.errorCode, len(s.clientOutput)
+	s.hasError = false
+	s.rollbackBlock()
+	var settings []routerlink.Setting
+	hiddenNames := strings.Join(slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(c.placeholders)), " ")
+	export := command{"SELECT * FROM slipstream.list_session_settings($1)", pgwire.NoParameterTypes, pgwire.EncodeSingleArgument(hiddenNames)}
+	s.backend.queueCommand(export, responseDiscard).consume = func(body []byte) {
+		columns := appendRowValues(nil, body)
+		value, _ := hex.DecodeString(columns[1])
+		setting := routerlink.Setting{Name: columns[0], Value: string(value), IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}
+		if !isGatewaySetting(setting.Name) && (setting.Name != "session_authorization" || setting.Value != s.login.name) {
+			settings = append(settings, setting)
+		}
+	}
+	isExported := s.drain() && s.readSettings()
+	if s.fatalError != nil {
+		return
+	}
+	s.hasError, s.errorCode, s.clientOutput = hadError, errorCode, s.clientOutput[:min(outputSize, len(s.clientOutput))]
+	if c.hasChangedSettings, c.hasUnreportedCommit = !isExported, !isExported; !isExported {
+		return
+	}
+	clear(c.placeholders)
+	for _, setting := range settings {
+		if setting.IsPlaceholder {
+			c.placeholders[setting.Name] = true
+		}
+	}
+	for index, name := range settingNames {
+		if value := s.settings.values[index]; value != defaultSettings[index] || slices.Contains(s.login.listLoginSettings(), name) {
+			settings = append(settings, routerlink.Setting{Name: name, Value: value})
+		}
+	}
+	slices.SortFunc(settings, func(a, b routerlink.Setting) int { return strings.Compare(a.Name, b.Name) })
+	report.HasSettings, report.Settings = true, routerlink.EncodeSettings(settings)
+	report.MaxStaleness = routerlink.UnstatedStaleness
+	if s.settings.values[0] != unstatedStaleness {
+		report.MaxStaleness = s.settings.requirement.MaxStaleness
+	}
+}
+
+// routineSettings is what the database's routines can do to settings.
+type routineSettings struct {
+	catalogRevision uint64
+	// assignedNames are the custom parameters that their SET commands and clauses name. computesName is set if one may assign another.
+	assignedNames []string
+	computesName  bool
+	// nativeCallers has the names of the volatile C functions, such as set_limit, and of the routines that can call one.
+	nativeCallers map[statement.TokenHash]bool
+}
+
+type routineCache struct {
+	current atomic.Pointer[routineSettings]
+	// loading serializes the reads of the catalog.
+	loading sync.Mutex
+}
+
+const listRoutinesSQL = `
+	SELECT convert_to(proname, getdatabaseencoding()), lanname IN ('c', 'internal') AND provolatile = 'v',
+		convert_to(concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END, pg_get_function_sqlbody(p.oid),
+			(SELECT string_agg('set ' || split_part(clause, '=', 1) || ';', ' ') FROM unnest(proconfig) clause)), getdatabaseencoding())
+	FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace) AND prorettype <> 'trigger'::regtype`
+
+var (
+	constantNamePattern = regexp.MustCompile(`(?i)\b(?:re)?set\s+(?:(?:session|local)\s+)?([\w$."]*\.[\w$."]+)\s*(?:=|;|$|\sto\b|\sfrom\b)`)
+	// computedNamePattern matches a SET at the start of a command or a string, if its name is incomplete or follows a comment.
+	computedNamePattern = regexp.MustCompile(
+		`(?i)(?:^|['$;\n/]|\b(?:begin|then|else|loop))\s*set\b\s*(?:(?:session|local)\s+)?[\w."]*\s*(?:['$%{+|]|[^\x00-\x7f]|/\*|--|\s\.|\.\s)`)
+)
+
+// loadRoutines returns nil after an error.
+func (s *session) loadRoutines() *routineSettings {
+	cache, catalogRevision := &s.server.routers.routines, s.server.config.Publisher.CatalogRevision()
+	current := cache.current.Load()
+	if current != nil && current.catalogRevision >= catalogRevision {
+		return current
+	}
+	var err error
+	s.poller.RunBlocking(func() {
+		cache.loading.Lock()
+		defer cache.loading.Unlock()
+		if current = cache.current.Load(); current == nil || current.catalogRevision < catalogRevision {
+			if current, err = s.server.catalog.readRoutines(catalogRevision); err == nil {
+				cache.current.Store(current)
+			}
+		}
+	})
+	if err != nil {
+		s.fail(errChangedDefinition)
+		s.server.failures.Warn(s.server.config.Logger, "could not read the routines for a router's session", err)
+		return nil
+	}
+	return current
+}
+
+func (c *catalog) readRoutines(catalogRevision uint64) (routines *routineSettings, err error) {
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		routines = &routineSettings{catalogRevision: catalogRevision, nativeCallers: map[statement.TokenHash]bool{}}
+		callers := map[statement.TokenHash][]statement.TokenHash{}
+		var reached []statement.TokenHash
+		var name, source []byte
+		var isVolatileNative bool
+		rows, _ := conn.Query(ctx, listRoutinesSQL)
+		_, err := pgx.ForEachRow(rows, []any{&name, &isVolatileNative, &source}, func() error {
+			routines.addAssignments(source)
+			nameWords := statement.AppendWords(nil, name)
+			if isVolatileNative {
+				reached = append(reached, nameWords...)
+			}
+			for _, word := range statement.CompactWords(statement.AppendWords(nil, source)) {
+				callers[word] = append(callers[word], nameWords...)
+			}
+			return nil
+		})
+		for ; len(reached) > 0; reached = reached[1:] {
+			if word := reached[0]; !routines.nativeCallers[word] {
+				routines.nativeCallers[word], reached = true, append(reached, callers[word]...)
+			}
+		}
+		return err
+	})
+	return routines, err
+}
+
+func (r *routineSettings) addAssignments(source []byte) {
+	r.computesName = r.computesName || computedNamePattern.Match(source)
+	for _, match := range constantNamePattern.FindAllSubmatch(source, -1) {
+		name := statement.LowerASCII(strings.ReplaceAll(string(match[1]), `"`, ""))
+		if len(r.assignedNames) <= maxPlaceholderCount && !slices.Contains(r.assignedNames, name) {
+			r.assignedNames = append(r.assignedNames, name)
+		}
+	}
+}

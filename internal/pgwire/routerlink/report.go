@@ -1,0 +1,108 @@
+package routerlink
+
+import (
+	"encoding/binary"
+	"time"
+
+	"slipstream/internal/pgwire"
+)
+
+// Failure classifies an error that another attempt may not have.
+type Failure uint8
+
+// The failures of a Report.
+const (
+	// FailureNone is success, or an error that the client must receive.
+	FailureNone Failure = iota
+	// FailureStale means that no snapshot met the freshness requirement.
+	FailureStale
+	// FailureConflict means that a schema change or a withdrawal has ended the transaction.
+	FailureConflict
+	// FailureMissing means that the replica lacks a table or an exported snapshot.
+	FailureMissing
+	// FailureStoreLost precedes the fatal error of a request during which the store stopped. The request may be the cause.
+	FailureStoreLost
+	FailureCount
+)
+
+// UnstatedStaleness is Report.MaxStaleness if the replica's default applies.
+const UnstatedStaleness time.Duration = -1
+
+// Report tells a router what a session's requests have done since the previous Report.
+type Report struct {
+	Failure Failure
+	// IsFlush is set if it answers a Flush. It then has no changes.
+	IsFlush bool
+	// IsPinned is set while the reports do not suffice to give another connection the session's state.
+	IsPinned bool
+	// IsPrivate is set if the connection must not pass to another session.
+	IsPrivate bool
+	// HasReadCatalog is set if a query may have returned the replica's own OIDs, and HasReadTypes if those of types.
+	HasReadCatalog, HasReadTypes bool
+	// HasSettings is set if Settings and MaxStaleness replace the earlier ones. That happens only outside a transaction.
+	HasSettings  bool
+	Settings     Settings
+	MaxStaleness time.Duration
+	Statements   []StatementChange
+}
+
+// StatementChange creates, replaces or removes a named prepared statement.
+type StatementChange struct {
+	Name string
+	// Source is the Parse or Query message that creates the statement. It is empty for a removal.
+	Source string
+}
+
+// AppendMessage appends TypeReport.
+func (r *Report) AppendMessage(output []byte) []byte {
+	message := append(beginMessage(output, TypeReport), byte(r.Failure),
+		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings))
+	if r.HasSettings {
+		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
+	}
+	for _, changed := range r.Statements {
+		message = appendStrings(message, changed.Name, changed.Source)
+	}
+	return finishMessage(message, len(output))
+}
+
+// ReadReport reads the body of TypeReport.
+func ReadReport(fields *pgwire.FieldReader) Report {
+	r := Report{Failure: Failure(fields.ReadUint8())}
+	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings)
+	if r.HasSettings {
+		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
+	}
+	for len(fields.Rest) > 0 {
+		r.Statements = append(r.Statements, StatementChange{Name: readString(fields), Source: readString(fields)})
+	}
+	fields.IsMalformed = fields.IsMalformed || r.Failure >= FailureCount
+	return r
+}
+
+// Setting is a parameter that a session has assigned. Value is in the database's encoding.
+type Setting struct {
+	Name, Value string
+	// IsPlaceholder is set for a custom parameter that no library defines. A backend never forgets that it exists.
+	IsPlaceholder bool
+}
+
+// Settings is an encoded list of Setting, ordered by name, so that equal lists are equal strings.
+type Settings string
+
+// EncodeSettings requires that settings is ordered by name.
+func EncodeSettings(settings []Setting) Settings {
+	var encoded []byte
+	for _, setting := range settings {
+		encoded = append(appendStrings(encoded, setting.Name, setting.Value), encodeFlags(setting.IsPlaceholder))
+	}
+	return Settings(encoded)
+}
+
+// Decode is the inverse of EncodeSettings.
+func (s Settings) Decode() (settings []Setting) {
+	for fields := (pgwire.FieldReader{Rest: []byte(s)}); len(fields.Rest) > 0; {
+		settings = append(settings, Setting{Name: readString(&fields), Value: readString(&fields), IsPlaceholder: fields.ReadUint8() != 0})
+	}
+	return settings
+}

@@ -1,0 +1,186 @@
+// Package routerlink is the extension of PostgreSQL's protocol between a router and a replica's gateway. docs/formats.md describes it.
+//
+// A router sends a Hello as a protocol option of its startup message. The other messages have PostgreSQL's framing, and types
+// that PostgreSQL does not use in that direction.
+package routerlink
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/pgwire"
+)
+
+// OptionName is the startup parameter that holds a Hello. Its number is the version of this extension.
+const OptionName = "_pq_.slipstream_router_1"
+
+// The messages of a router.
+const (
+	// TypeAttach precedes a session's first request on a connection. It is answered by TypeAttached, or by an error that ends the connection.
+	TypeAttach = 'A'
+	// TypeProbe asks for a Status on a monitor's connection.
+	TypeProbe = 'M'
+	// TypePermit, on a monitor's connection, answers TypeExternalEffect. Its body is the backend's process ID.
+	TypePermit = 'R'
+)
+
+// The messages of a gateway.
+const (
+	TypeGrant    = 'g'
+	TypeAttached = 'a'
+	TypeStatus   = 'm'
+	// TypePosition precedes the results of a snapshot.
+	TypePosition = 'p'
+	// TypeReport precedes each ReadyForQuery, and answers each Flush.
+	TypeReport = 'r'
+	// TypeExternalEffect announces a statement that may change something outside the replica. It runs only after TypePermit.
+	TypeExternalEffect = 'x'
+)
+
+// CodeHistoryLost is the SQLSTATE that answers an Attach whose position the primary has lost.
+const CodeHistoryLost = "08007"
+
+// Purpose is what a router wants from a connection.
+type Purpose string
+
+// The purposes of a connection.
+const (
+	// PurposeAuthenticate relays a client's password exchange, and ends with a Grant.
+	PurposeAuthenticate Purpose = "authenticate"
+	// PurposeSession logs in as a client's role, with the Ticket of its Grant instead of the password.
+	PurposeSession Purpose = "session"
+	PurposeMonitor Purpose = "monitor"
+)
+
+// Hello opens a router's connection.
+type Hello struct {
+	Purpose Purpose `json:"purpose"`
+	Token   string  `json:"token"`
+	// Client is the router's client, to which the replica applies its rules.
+	Client pgwire.Peer `json:"client,omitzero"`
+	Ticket []byte      `json:"ticket,omitempty"`
+	// AdminURL is the router's own, for PurposeMonitor.
+	AdminURL string `json:"admin_url,omitempty"`
+}
+
+// Grant follows a client's authentication.
+type Grant struct {
+	// Ticket proves to any replica that the client knows the role's present password. It is empty if none was asked for.
+	Ticket []byte `json:"ticket,omitempty"`
+	// DefaultsHash differs between two logins if the role's or the database's default settings do.
+	DefaultsHash string `json:"defaults_hash"`
+	// HasLoginTriggers is set if a connection's state can depend on its login, so that clients must not share it.
+	HasLoginTriggers bool `json:"has_login_triggers,omitempty"`
+}
+
+// Status answers TypeProbe.
+type Status struct {
+	// Reason says why the replica serves no new transactions. It is empty if it does.
+	Reason string `json:"reason,omitempty"`
+	Point
+	// Staleness is nil while it is unknown.
+	Staleness           *time.Duration `json:"staleness,omitempty"`
+	DefaultMaxStaleness time.Duration  `json:"default_max_staleness"`
+	// WaitingProcessIDs are the backends whose sessions wait for a snapshot.
+	WaitingProcessIDs []uint32 `json:"waiting_process_ids,omitempty"`
+}
+
+// AppendJSON appends a message whose body is a Grant or a Status.
+func AppendJSON(output []byte, messageType byte, value any) []byte {
+	encoded, _ := json.Marshal(value)
+	return pgwire.AppendMessage(output, messageType, string(encoded))
+}
+
+// Point is a position together with a history that contains it.
+type Point struct {
+	History  change.History  `json:"history"`
+	Position change.Position `json:"position"`
+}
+
+// AppendMessage appends TypePosition.
+func (p Point) AppendMessage(output []byte) []byte {
+	return finishMessage(p.appendFields(beginMessage(output, TypePosition)), len(output))
+}
+
+func (p Point) appendFields(output []byte) []byte {
+	output = binary.BigEndian.AppendUint64(output, p.History.SystemID)
+	output = binary.BigEndian.AppendUint64(output, uint64(p.History.DatabaseOID)<<32|uint64(p.History.Timeline))
+	return binary.BigEndian.AppendUint64(output, uint64(p.Position))
+}
+
+// ReadPoint reads the body of TypePosition.
+func ReadPoint(fields *pgwire.FieldReader) Point {
+	history := change.History{SystemID: readUint64(fields), DatabaseOID: uint32(fields.ReadInt32()), Timeline: uint32(fields.ReadInt32())}
+	return Point{History: history, Position: change.Position(readUint64(fields))}
+}
+
+// Attach hands a connection to a session.
+type Attach struct {
+	// Seen is the newest snapshot from which the session has received a result, or zero. SeenAge is the time since then.
+	Seen    Point
+	SeenAge time.Duration
+	// IsFailed starts the session in a failed transaction.
+	IsFailed bool
+	// Interruption, unless it is nil, starts the session in a transaction whose next statement gets this error.
+	Interruption *pgwire.Error
+}
+
+// AppendMessage appends TypeAttach.
+func (a Attach) AppendMessage(output []byte) []byte {
+	message := binary.BigEndian.AppendUint64(a.Seen.appendFields(beginMessage(output, TypeAttach)), uint64(a.SeenAge))
+	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil))
+	if a.Interruption != nil {
+		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
+	}
+	return finishMessage(message, len(output))
+}
+
+// ReadAttach reads the body of TypeAttach.
+func ReadAttach(fields *pgwire.FieldReader) Attach {
+	attach := Attach{Seen: ReadPoint(fields), SeenAge: time.Duration(readUint64(fields))}
+	var hasInterruption bool
+	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption); hasInterruption {
+		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}
+	}
+	return attach
+}
+
+func beginMessage(output []byte, messageType byte) []byte {
+	return append(output, messageType, 0, 0, 0, 0)
+}
+
+// finishMessage sets the length of the message that starts at offset.
+func finishMessage(output []byte, offset int) []byte {
+	binary.BigEndian.PutUint32(output[offset+1:], uint32(len(output)-offset-1))
+	return output
+}
+
+func readUint64(fields *pgwire.FieldReader) uint64 {
+	return uint64(uint32(fields.ReadInt32()))<<32 | uint64(uint32(fields.ReadInt32()))
+}
+
+func appendStrings(output []byte, values ...string) []byte {
+	for _, value := range values {
+		output = append(binary.BigEndian.AppendUint32(output, uint32(len(value))), value...)
+	}
+	return output
+}
+
+func readString(fields *pgwire.FieldReader) string { return string(fields.ReadValue()) }
+
+func encodeFlags(flags ...bool) (bits byte) {
+	for index, isSet := range flags {
+		if isSet {
+			bits |= 1 << index
+		}
+	}
+	return bits
+}
+
+func decodeFlags(bits byte, flags ...*bool) {
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
+}

@@ -1,0 +1,182 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/notify"
+	"slipstream/internal/router/routing"
+)
+
+const (
+	discoveryInterval = time.Second
+	discoveryTimeout  = 2 * time.Second
+	// forgetTime is how long a discovered replica stays while it neither answers nor is listed.
+	forgetTime = 10 * time.Minute
+	// maxFleetSize bounds both the replicas and the relays that discovery follows.
+	maxFleetSize = 1024
+)
+
+// fleet is the set of replicas.
+type fleet struct {
+	view atomic.Pointer[fleetView]
+
+	mutex    sync.Mutex
+	replicas []*replica
+	lastID   routing.ReplicaID
+	// discoveryError is set while no relay answers.
+	discoveryError error
+}
+
+// fleetView is immutable. Its two lists have the same order.
+type fleetView struct {
+	replicas []*replica
+	states   routing.Fleet
+}
+
+// publish follows each change of the set or of a replica's health. It requires mutex.
+func (f *fleet) publish() {
+	view := &fleetView{replicas: slices.Clone(f.replicas), states: make(routing.Fleet, len(f.replicas))}
+	for index, r := range f.replicas {
+		view.states[index] = r.health.Replica
+	}
+	f.view.Store(view)
+}
+
+func (v *fleetView) find(id routing.ReplicaID) *replica {
+	for _, r := range v.replicas {
+		if r.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// getLiveStates adds the counts that change with each transaction.
+func (v *fleetView) getLiveStates() routing.Fleet {
+	states := slices.Clone(v.states)
+	for index, r := range v.replicas {
+		states[index].ActiveCount, states[index].SessionCount = r.connections.countActive(), int(r.sessionCount.Load())
+	}
+	return states
+}
+
+// discoverReplicas monitors the configured replicas and those that the relays list, until ctx ends.
+func (s *server) discoverReplicas(ctx context.Context) error {
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	addReplicas := func(addresses []string) {
+		for _, added := range s.fleet.addReplicas(addresses, s.config.PoolSize) {
+			monitors.Go(func() { s.monitorReplica(ctx, added) })
+		}
+	}
+	addReplicas(s.config.ReplicaAddresses)
+	for isRunning := len(s.config.RelayURLs) > 0; isRunning; isRunning = notify.Sleep(ctx, discoveryInterval) {
+		err := listReplicas(ctx, s.config.RelayURLs, addReplicas)
+		if err != nil && ctx.Err() == nil {
+			s.failures.Warn(s.config.Logger, "no relay lists the replicas, so the known ones stay in use", err)
+		}
+		s.fleet.mutex.Lock()
+		s.fleet.discoveryError = err
+		s.fleet.mutex.Unlock()
+	}
+	return nil
+}
+
+// addReplicas returns those that are new.
+func (f *fleet) addReplicas(addresses []string, poolSize int) (added []*replica) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, address := range addresses {
+		if index := slices.IndexFunc(f.replicas, func(r *replica) bool { return r.address == address }); index >= 0 {
+			f.replicas[index].health.knownAt = time.Now()
+		} else if len(f.replicas) < maxFleetSize {
+			f.lastID++
+			added = append(added, newReplica(f.lastID, address, poolSize))
+			f.replicas = append(f.replicas, added[len(added)-1])
+		}
+	}
+	f.publish()
+	return added
+}
+
+// forgetReplica removes r, and returns true, if forgetTime has passed.
+func (f *fleet) forgetReplica(r *replica) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(r.health.knownAt) < forgetTime {
+		return false
+	}
+	f.replicas = slices.DeleteFunc(f.replicas, func(other *replica) bool { return other == r })
+	f.publish()
+	return true
+}
+
+// listReplicas passes the gateway addresses of each relay's subscribers to add, also for the relays that follow it. It fails if none answers.
+func listReplicas(ctx context.Context, relayURLs []string, add func(addresses []string)) error {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	var lastErr error
+	isVisited, hasAnswer := map[string]bool{}, false
+	// visit requires mutex.
+	var visit func(relayURL string)
+	visit = func(relayURL string) {
+		if isVisited[relayURL] || len(isVisited) >= maxFleetSize {
+			return
+		}
+		isVisited[relayURL] = true
+		requests.Go(func() {
+			status, err := admin.GetStatus[admin.RelayStatus](ctx, relayURL)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil && status.Role != "relay" {
+				err = fmt.Errorf("%s is a %s", relayURL, status.Role)
+			}
+			if err != nil {
+				lastErr = fmt.Errorf("--relay must be the --admin-listen address of a running relay: %w", err)
+				return
+			}
+			hasAnswer = true
+			relayHost, addresses := getURLHost(relayURL), []string(nil)
+			for _, subscriber := range status.Subscribers {
+				host, _, err := net.SplitHostPort(subscriber.GatewayAddress)
+				switch {
+				case subscriber.GatewayAddress == "" && subscriber.AdminURL != "":
+					visit(admin.ReplaceLoopbackHost(subscriber.AdminURL, relayHost))
+				case err != nil:
+				case admin.IsLoopbackHost(host): // That is the relay's machine.
+					addresses = append(addresses, admin.ReplaceLoopbackHost("//"+subscriber.GatewayAddress, relayHost)[len("//"):])
+				default:
+					addresses = append(addresses, subscriber.GatewayAddress)
+				}
+			}
+			add(addresses)
+		})
+	}
+	mutex.Lock()
+	for _, relayURL := range relayURLs {
+		visit(relayURL)
+	}
+	mutex.Unlock()
+	if requests.Wait(); hasAnswer {
+		return nil
+	}
+	return lastErr
+}
+
+func getURLHost(text string) string {
+	parsed, err := url.Parse(text)
+	if err != nil {
+		return ""
+	}
+	return parsed.Hostname()
+}

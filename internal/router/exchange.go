@@ -1,0 +1,389 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/router/routing"
+)
+
+const (
+	// silenceTimeout is how long a request that cannot move waits for a replica that does not answer.
+	silenceTimeout = 10 * time.Second
+	// terminationDelay lets the monitor tell a store's shutdown from pg_terminate_backend, whose errors are equal.
+	terminationDelay = 4 * probeInterval
+)
+
+var errMismatch = errors.New("its earlier statements give other results there")
+
+// exchange is one request on one connection.
+type exchange struct {
+	session    *session
+	connection *connection
+	startedAt  time.Time
+	// hasAttach is set if the session has not used the connection just before, and isAttaching until the gateway has accepted it.
+	hasAttach, isAttaching bool
+	silentSince            time.Time
+
+	report    routerlink.Report
+	point     routerlink.Point
+	lastError *replicaError
+	// pendingSize is the rest of a message of which readMessage has returned a prefix.
+	pendingSize int
+}
+
+// exchangeRequest sends one of the span's requests, and verifies or delivers its responses.
+func (s *session) exchangeRequest(index int, hasAttach bool) error {
+	span := s.span
+	e := exchange{session: s, connection: s.connection, startedAt: time.Now(), hasAttach: hasAttach, isAttaching: hasAttach}
+	if first := span.getRequest(index)[0]; span.isSkipping && span.requests[index].end == endReady && (first == 'Q' || first == 'F') {
+		return &fault{kind: routing.FaultMismatch, cause: errMismatch} // The gateway would skip it, which it did not the first time.
+	}
+	if span.output = span.output[:0]; hasAttach {
+		span.output = s.appendAttach(span.output, span.attach)
+	}
+	span.output = span.unnamed.appendRequest(span.output, span.getRequest(index))
+	if err := e.write(span.output); err != nil {
+		return err
+	}
+	s.releaseMessageMemory()
+	for {
+		message, err := e.readMessage()
+		switch {
+		case err != nil:
+			return err
+		case message[0] == 'Z':
+			return e.finishGroup(message, index == len(span.requests)-1)
+		case message[0] == routerlink.TypeReport && e.report.IsFlush:
+			span.isSkipping = span.isSkipping || e.lastError != nil
+			return e.finishFlush(index == len(span.requests)-1, span.requests[index].end)
+		case message[0] != routerlink.TypeReport:
+			if err := e.relayResponse(message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (e *exchange) write(messages []byte) error {
+	c := e.connection
+	if len(messages) > 2*maxRequestSize { // It can block, and a deadline would corrupt a TLS connection anyway.
+		defer context.AfterFunc(c.replica.getAnsweringContext(), func() {
+			_ = c.socket.SetWriteDeadline(time.Now().Add(silentIntervals * probeInterval))
+		})()
+		_ = c.socket.SetWriteDeadline(time.Time{})
+	}
+	if _, err := c.conn.Write(messages); errors.Is(err, os.ErrDeadlineExceeded) {
+		return &fault{kind: routing.FaultLost, cause: err}
+	}
+	return nil // After any other error the read returns the gateway's last message, or fails too.
+}
+
+// readMessage returns the next message, or a prefix of a row, after it has handled those that only concern the router.
+func (e *exchange) readMessage() ([]byte, error) {
+	c := e.connection
+	for {
+		message, err := e.readFrame()
+		if err != nil {
+			return nil, err
+		}
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+		switch message[0] {
+		case routerlink.TypeAttached:
+			e.isAttaching = false
+		case routerlink.TypePosition:
+			e.point = routerlink.ReadPoint(&fields)
+		case routerlink.TypeExternalEffect:
+			e.session.routing.NoteExternalEffect()
+			select {
+			case c.replica.permits <- c.key.ProcessID:
+			default: // The gateway fails the statement.
+			}
+		case 'S':
+			c.parameters = c.parameters.replace(message)
+		case routerlink.TypeReport:
+			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
+				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
+			}
+			if c.state.apply(&e.report); e.report.IsPrivate {
+				c.privateState = &e.session.state
+			}
+			return message, nil
+		case 'E':
+			if e.lastError = (&replicaError{bytes.Clone(message)}); e.pendingSize == 0 && !e.lastError.isError() {
+				return nil, e.classifyFatalError(e.lastError)
+			}
+			return message, nil
+		default:
+			return message, nil
+		}
+	}
+}
+
+// readFrame returns a whole message, except that a row, a notice or an error can exceed the buffer.
+func (e *exchange) readFrame() ([]byte, error) {
+	reader := &e.connection.reader
+	for {
+		prefixSize := replicaBufferSize
+		if unread := reader.Unread(); len(unread) >= pgwire.HeaderSize {
+			size := pgwire.GetMessageSize(unread)
+			if !slices.Contains([]byte("DdNE"), unread[0]) {
+				prefixSize = maxWholeMessageSize
+			}
+			if size < pgwire.HeaderSize || size > maxWholeMessageSize && prefixSize == maxWholeMessageSize {
+				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
+			}
+			if available := min(size, len(unread)); available >= min(size, prefixSize) {
+				reader.Start, e.pendingSize = reader.Start+available, size-available
+				return unread[:available], nil
+			}
+		}
+		if err := e.fillBuffer(prefixSize); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fillBuffer reads once. After a wakeup it asks whether the session should leave the replica.
+func (e *exchange) fillBuffer(maxSize int) error {
+	s, c := e.session, e.connection
+	err := c.reader.Fill(maxSize)
+	if err == nil {
+		e.silentSince = time.Time{}
+		return nil
+	}
+	if s.server.stopped.Err() != nil {
+		return errShutdown
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return &fault{kind: e.getLossKind(), cause: fmt.Errorf("the connection to replica %s has ended: %w", c.replica.address, err)}
+	}
+	_ = c.socket.SetReadDeadline(time.Time{})
+	kind, cause := routing.FaultWaiting, fmt.Errorf("replica %s is behind the others", c.replica.address)
+	if c.replica.getAnsweringContext().Err() != nil {
+		kind, cause = routing.FaultSilent, fmt.Errorf("replica %s does not answer", c.replica.address)
+		if e.silentSince.IsZero() {
+			e.silentSince = time.Now()
+		} else if time.Since(e.silentSince) > silenceTimeout {
+			return &fault{kind: routing.FaultLost, cause: cause}
+		}
+	} else if e.silentSince = (time.Time{}); c.waitingAt.Load() < int64(e.startedAt.Sub(processStart)) {
+		return nil // The wakeup was for an earlier request.
+	}
+	if action := s.decide(kind, time.Since(e.startedAt)); action != routing.ActionContinue {
+		return &fault{kind: kind, cause: cause, action: action}
+	}
+	return nil
+}
+
+func (e *exchange) getLossKind() routing.Fault {
+	if e.isAttaching && e.connection.wasIdle {
+		return routing.FaultExpired
+	}
+	return routing.FaultLost
+}
+
+// isConnectionLoss reports whether a fatal error with the SQLSTATE code is the replica's fault, and no decision about the client.
+func isConnectionLoss(code string) bool {
+	return slices.Contains([]string{pgerrcode.AdminShutdown, pgerrcode.CrashShutdown, pgerrcode.CannotConnectNow, pgerrcode.ConnectionFailure,
+		pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection, pgerrcode.SerializationFailure, pgerrcode.SnapshotTooOld}, code)
+}
+
+// classifyFatalError returns a fault, or fatal itself if it has to end the session.
+func (e *exchange) classifyFatalError(fatal *replicaError) error {
+	lost := &fault{kind: e.getLossKind(), cause: fatal}
+	switch code := fatal.getField('C'); {
+	case code == routerlink.CodeHistoryLost:
+		e.session.server.metrics.lostHistories.Inc()
+		return fatal
+	case e.isAttaching && code == pgerrcode.SnapshotTooOld:
+		lost.kind = routing.FaultBehind
+	case e.isAttaching: // It was meant for the connection's previous session.
+	case e.hasAttach && code == pgerrcode.IdleSessionTimeout && e.connection.wasIdle:
+		lost.kind = routing.FaultExpired
+	case e.report.Failure == routerlink.FailureStoreLost:
+		lost.kind = routing.FaultStoreLost
+	case code == pgerrcode.AdminShutdown && fatal.getField('R') == "ProcessInterrupts":
+		time.Sleep(terminationDelay)
+		if state := e.session.server.fleet.view.Load().states.Find(e.connection.replica.id); state != nil && state.IsServing {
+			return fatal
+		}
+	case !isConnectionLoss(code):
+		return fatal
+	}
+	return lost
+}
+
+// relayResponse adds a message to the responses, and delivers them if they exceed maxHeldSize.
+func (e *exchange) relayResponse(message []byte) error {
+	span := e.session.span
+	r, comparable := &span.responses, message
+	switch isNew := !r.isVerifying(); message[0] {
+	case '1':
+		isClients, mayBeNamed := span.unnamed.noteCompletion()
+		if !isClients {
+			return nil
+		}
+		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && mayBeNamed
+	case '3':
+		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew
+	case 'C':
+		if isNew {
+			noteCommandTag(&r.delivery, message[pgwire.HeaderSize:])
+		}
+	case 'T':
+		span.output = appendComparableDescription(span.output[:0], message)
+		comparable = span.output
+	}
+	for reader := &e.connection.reader; ; comparable = message {
+		if !r.add(message, comparable) {
+			return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+		}
+		if len(r.held) > maxHeldSize {
+			if err := e.deliverResponses(time.Now()); err != nil {
+				return err
+			}
+		}
+		if e.pendingSize == 0 {
+			return nil
+		}
+		for len(reader.Unread()) == 0 {
+			if err := e.fillBuffer(replicaBufferSize); err != nil {
+				return err
+			}
+		}
+		message = reader.Unread()[:min(e.pendingSize, len(reader.Unread()))]
+		reader.Start, e.pendingSize = reader.Start+len(message), e.pendingSize-len(message)
+	}
+}
+
+// noteCommandTag records the commands whose effect the client will count on, even if the rest of the group fails.
+func noteCommandTag(delivery *routing.Delivery, tag []byte) {
+	switch command, _, _ := bytes.Cut(bytes.TrimSuffix(tag, []byte(pgwire.Terminator)), []byte(" ")); string(command) {
+	case "BEGIN", "START":
+		delivery.HasBegun = true
+	case "COMMIT", "ROLLBACK", "PREPARE", "DEALLOCATE", "DISCARD":
+		delivery.HasChangedState = true
+	}
+}
+
+// appendComparableDescription appends a RowDescription without the OIDs and column numbers of its tables, which are each replica's own.
+func appendComparableDescription(output, message []byte) []byte {
+	const originSize, typeSize = 6, 12
+	output = append(output, message...)
+	fields := pgwire.FieldReader{Rest: output[len(output)-len(message)+pgwire.HeaderSize:]}
+	for range fields.ReadUint16() {
+		fields.ReadCString()
+		clear(fields.ReadBytes(originSize))
+		fields.ReadBytes(typeSize)
+	}
+	return output
+}
+
+// takeResponses returns the held responses, which count as delivered from now on.
+func (e *exchange) takeResponses(now time.Time) []byte {
+	s := e.session
+	r := &s.span.responses
+	e.notePoint()
+	s.routing.NoteDelivery(r.delivery, now)
+	held := r.held
+	r.held, r.delivery, r.delivered, r.isInMessage = held[:0], routing.Delivery{}, checksum{r.receivedSize, r.hasher.Sum64()}, e.pendingSize > 0
+	return held
+}
+
+// notePoint keeps the exchange's snapshot for the next delivery, which can follow a later request.
+func (e *exchange) notePoint() {
+	if e.point.Position != 0 {
+		e.session.span.responses.delivery.Point = e.point
+	}
+}
+
+func (e *exchange) deliverResponses(now time.Time) error {
+	if len(e.session.span.responses.held) == 0 {
+		return nil
+	}
+	_, err := e.session.client.Write(e.takeResponses(now))
+	return err
+}
+
+// checkResponses returns a fault unless the responses to the client's latest request are to be delivered.
+func (e *exchange) checkResponses(isIdle bool) error {
+	if e.session.span.responses.isVerifying() {
+		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+	}
+	kind, isRefusal := refusalFaults[e.report.Failure]
+	if !isRefusal || e.lastError == nil {
+		return nil
+	}
+	if action := e.session.decide(kind, time.Since(e.startedAt)); action != routing.ActionContinue {
+		return &fault{kind: kind, cause: e.lastError, action: action, isConnectionIdle: isIdle && !e.report.IsPinned}
+	}
+	e.session.server.metrics.faults.WithLabelValues(kind.String(), routing.ActionContinue.String()).Inc()
+	return nil
+}
+
+var refusalFaults = map[routerlink.Failure]routing.Fault{
+	routerlink.FailureStale: routing.FaultStale, routerlink.FailureConflict: routing.FaultConflict, routerlink.FailureMissing: routing.FaultMissing}
+
+func (e *exchange) finishFlush(isLatest bool, end requestEnd) error {
+	s, now := e.session, time.Now()
+	if e.notePoint(); !isLatest {
+		return nil
+	}
+	if err := e.checkResponses(false); err != nil {
+		return err
+	}
+	if end == endHeld && e.lastError == nil {
+		return nil
+	}
+	s.routing.NoteReport(&e.report, now)
+	return e.deliverResponses(now)
+}
+
+// finishGroup handles ReadyForQuery. It returns the connection before it writes to the client, who may be slow.
+func (e *exchange) finishGroup(message []byte, isLatest bool) error {
+	s, c, status := e.session, e.connection, message[len(message)-1]
+	span, r := s.span, &s.span.responses
+	span.isSkipping = false
+	span.unnamed.finishGroup()
+	if e.notePoint(); !isLatest {
+		// The client has received exactly the responses up to here.
+		if !r.isVerifying() || !r.add(message, message) || len(r.held) > 0 || status == 'I' {
+			return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+		}
+		return nil
+	}
+	if err := e.checkResponses(status == 'I'); err != nil {
+		return err
+	}
+	r.held, s.parameters = c.parameters.appendChanges(r.held, s.parameters), c.parameters
+	r.add(message, message)
+	if e.report.HasSettings || len(e.report.Statements) > 0 {
+		span.reports = append(span.reports, e.report)
+	}
+	span.groupIndex, span.hasTruncatedGroup = len(span.requests), false
+	span.unnamed.delivered, span.unnamed.hasDelivered = span.unnamed.current, true
+	now := time.Now()
+	s.routing.NoteReport(&e.report, now)
+	output := e.takeResponses(now)
+	if s.routing.FinishGroup(status); status == 'I' {
+		c.replica.transactionCount.Add(1)
+		if c.hasUnnamedStatement = span.unnamed.isOnConnection; s.routing.IsPinned() {
+			s.setParked(true, now)
+		} else {
+			s.releaseConnection(now)
+		}
+		defer s.endSpan()
+	}
+	_, err := s.client.Write(output)
+	return err
+}

@@ -1,0 +1,163 @@
+package router
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/router/routing"
+)
+
+func (s *server) serveClient(socket net.Conn) {
+	client := &session{server: s, socket: socket, client: socket, routing: routing.NewSession()}
+	defer context.AfterFunc(s.stopped, func() { _ = socket.Close() })()
+	// The handshakes of TLS need a large stack, which an idle session should not keep.
+	loginResult := make(chan error)
+	go func() { loginResult <- s.recoverFromPanic(client.logIn) }()
+	err := <-loginResult
+	if err == nil {
+		err = s.recoverFromPanic(client.relayRequests)
+	}
+	client.close(err)
+}
+
+// recoverFromPanic keeps one client's input from ending the router.
+func (s *server) recoverFromPanic(run func() error) (err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			s.config.Logger.Error("a router session panicked", "panic", recovered, "stack", string(debug.Stack()))
+			err = pgwire.NewError(pgerrcode.InternalError, "internal error in the router")
+		}
+	}()
+	return run()
+}
+
+var errCancelRequest = errors.New("the connection has carried a cancel request")
+
+// logIn lets a replica authenticate the client, and then opens a connection for it, so that the replica applies every check of a login.
+func (s *session) logIn() error {
+	server := s.server
+	_ = s.socket.SetDeadline(time.Now().Add(pgwire.HandshakeTimeout))
+	startup, err := pgwire.ReadStartup(s.socket, server.certificate)
+	if s.client = startup.Conn; err != nil {
+		return err
+	}
+	if startup.Cancel != nil {
+		server.cancelRequest(*startup.Cancel)
+		return errCancelRequest
+	}
+	s.peer, s.isCounted = startup.GetPeer(), true
+	switch clientCount := server.clientCount.Add(1); {
+	case clientCount > int64(server.config.MaxClients):
+		server.metrics.refusedClients.Inc()
+		return pgwire.NewError(pgerrcode.TooManyConnections, "sorry, too many clients already: the router's limit is %d", server.config.MaxClients)
+	case server.certificate != nil && !s.peer.UsesTLS() && !s.peer.Address.IsLoopback():
+		return pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "the router requires TLS for clients on other hosts")
+	}
+	if negotiation := startup.AppendNegotiation(nil); len(negotiation) > 0 {
+		if _, err := s.client.Write(negotiation); err != nil {
+			return err
+		}
+	}
+	grant, err := s.authenticate(startup.Parameters)
+	if err != nil {
+		return err
+	}
+	s.pool, s.peer.ChannelBinding = server.joinPool(startup.Parameters, s.peer, grant), nil
+	s.routing.BeginRequest()
+	output := pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK))
+	notices, err := s.acquireConnection(nil)
+	if err != nil {
+		return err
+	}
+	c := s.connection
+	s.state.setSettings(c.state.settings)
+	s.routing.NoteReport(&routerlink.Report{HasSettings: true, MaxStaleness: c.state.maxStaleness}, time.Now())
+	s.parameters, c.owner = c.parameters, s
+	s.releaseConnection(time.Now())
+	server.addSession(s)
+	output = s.parameters.appendChanges(append(output, notices...), parameterSet{})
+	output = pgwire.AppendMessage(output, 'K', pgwire.EncodeUint32(s.cancelKey.ProcessID), s.cancelKey.Secret)
+	if _, err := s.client.Write(pgwire.AppendMessage(output, 'Z', "I")); err != nil {
+		return err
+	}
+	s.reader = pgwire.NewMessageReader(s.client, clientBufferSize)
+	return s.socket.SetDeadline(time.Time{})
+}
+
+// authenticate relays the password exchange. Another replica can take over until the client has received a request.
+func (s *session) authenticate(parameters map[string]string) (routerlink.Grant, error) {
+	ctx, cancel := context.WithTimeout(s.server.stopped, pgwire.HandshakeTimeout)
+	defer cancel()
+	if s.server.authentications.Acquire(ctx, 1) != nil {
+		return routerlink.Grant{}, pgwire.NewError(pgerrcode.TooManyConnections, "the router has %d logins in progress", maxAuthentications)
+	}
+	defer s.server.authentications.Release(1)
+	var lastErr error
+	for deadline := time.Now().Add(s.server.config.ConnectTimeout); ; {
+		r, err := s.chooseReplica(deadline, lastErr)
+		if err != nil {
+			return routerlink.Grant{}, err
+		}
+		grant, hasAsked, err := s.relayAuthentication(ctx, r, parameters)
+		if err == nil || isLoginRefusal(err) {
+			return grant, err
+		}
+		if hasAsked {
+			return grant, pgwire.NewError(pgerrcode.CannotConnectNow, "replica %s has failed during the authentication: %v", r.address, err)
+		}
+		lastErr = err
+		s.routing.Exclude(r.id)
+	}
+}
+
+// isLoginRefusal reports whether err is a decision about the client, and not a fault or the load of one replica.
+func isLoginRefusal(err error) bool {
+	refusal := convertError(err)
+	return refusal != nil && refusal.Code != pgerrcode.TooManyConnections && !isConnectionLoss(refusal.Code)
+}
+
+func (s *session) relayAuthentication(ctx context.Context, r *replica, parameters map[string]string) (grant routerlink.Grant, hasAsked bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stopWatching := context.AfterFunc(r.getAnsweringContext(), cancel)
+	defer stopWatching()
+	c, err := s.server.dialReplica(ctx, r, parameters, routerlink.Hello{Purpose: routerlink.PurposeAuthenticate, Client: s.peer})
+	if err != nil {
+		return grant, false, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	for {
+		message, err := c.readHandshakeMessage()
+		if err != nil {
+			return grant, hasAsked, err
+		}
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+		if message[0] == routerlink.TypeGrant {
+			return grant, hasAsked, json.Unmarshal(fields.Rest, &grant)
+		}
+		stopWatching()
+		hasAsked = true
+		if _, err := s.client.Write(message); err != nil {
+			return grant, true, err
+		}
+		if message[0] != 'R' || fields.ReadInt32() == pgwire.AuthenticationSASLFinal {
+			continue
+		}
+		response, err := pgwire.ReadPasswordResponse(s.client)
+		if err == nil {
+			_, err = c.conn.Write(pgwire.AppendMessage(nil, 'p', string(response)))
+		}
+		if err != nil {
+			return grant, true, err
+		}
+	}
+}

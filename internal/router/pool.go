@@ -1,0 +1,364 @@
+package router
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+)
+
+const (
+	idleConnectionTimeout = time.Minute
+	// maxOvertakeTime is how long later waiters of a released connection's pool go before one that would have to replace it.
+	maxOvertakeTime = 100 * time.Millisecond
+	// maxSearchLength bounds the idle connections and the waiters that one operation inspects.
+	maxSearchLength = 64
+)
+
+// pool is the clients that a replica cannot tell apart at their login, and that may therefore share connections.
+type pool struct {
+	key        string
+	parameters map[string]string
+	ticket     []byte
+	// sessionCount is written under the server's mutex.
+	sessionCount atomic.Int64
+}
+
+// joinPool returns the pool of an authenticated client.
+func (s *server) joinPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
+	parts := []string{client.Address.String(), client.TLSVersion, client.TLSCipher, grant.DefaultsHash, pgwire.EncodeUint32(uint32(len(grant.Ticket))),
+		string(grant.Ticket)}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		parts = append(parts, name, parameters[name])
+	}
+	joined := &pool{key: strings.Join(parts, pgwire.Terminator), parameters: parameters, ticket: grant.Ticket}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.pools[joined.key]; existing != nil && !grant.HasLoginTriggers {
+		joined = existing
+	} else if !grant.HasLoginTriggers {
+		s.pools[joined.key] = joined
+	}
+	joined.sessionCount.Add(1)
+	return joined
+}
+
+// leavePool keeps the pool's connections to each replica within its sessions, so that they count against no limit in vain.
+func (s *server) leavePool(left *pool) {
+	s.mutex.Lock()
+	if left.sessionCount.Add(-1) == 0 && s.pools[left.key] == left {
+		delete(s.pools, left.key)
+	}
+	s.mutex.Unlock()
+	for _, r := range s.fleet.view.Load().replicas {
+		r.connections.trimPool(left)
+	}
+}
+
+// connectionSet is the connections to one replica. A slot is the right to have one.
+//
+// Invariant: slotCount <= limit, and no waiter could use or replace an idle connection.
+type connectionSet struct {
+	mutex            sync.Mutex
+	limit, slotCount int
+	partitions       map[*pool]*partition
+	// idle holds each *connection that is not borrowed, the longest idle first, and waiters each *claim in the order of arrival.
+	idle, waiters list.List
+	active        map[*connection]struct{}
+	// activeTime is the integral of the number of active connections, up to countedAt.
+	activeTime time.Duration
+	countedAt  time.Time
+}
+
+// partition is one pool's share of a connectionSet.
+type partition struct {
+	pool *pool
+	// connectionCount includes the connections that are being opened. idle has the latest released one last.
+	connectionCount int
+	idle            []*connection
+}
+
+// claim is a session's request for a connection. It is granted an idle connection, or else a slot in which to open one.
+type claim struct {
+	pool *pool
+	// state is nil at a login, which needs a new connection so that the replica applies all its checks.
+	state     *sessionState
+	preferred *connection
+	// mayOpen is not set if the replica has refused a new connection.
+	mayOpen bool
+
+	queuedAt time.Time
+	element  *list.Element
+	// granted receives the connection, or nil for a slot.
+	granted chan *connection
+}
+
+func (c *claim) canUse(idle *connection) bool {
+	return c.state != nil && idle.partition.pool == c.pool && (idle.privateState == nil || idle.privateState == c.state) &&
+		c.state.canReplace(&idle.state)
+}
+
+// acquire grants c, or queues it and returns false. A queued claim is ended by a receive from granted, or by withdraw.
+func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, isGranted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var reusable *connection
+	own := s.partitions[c.pool]
+	if preferred := c.preferred; preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil &&
+		c.state != nil && preferred.state.hash == c.state.hash && c.canUse(preferred) {
+		return s.borrow(preferred, now), true
+	}
+	if own != nil {
+		for _, idle := range slices.Backward(own.idle[max(0, len(own.idle)-maxSearchLength):]) {
+			if !c.canUse(idle) {
+				continue
+			}
+			if reusable = idle; idle.state.hash == c.state.hash {
+				return s.borrow(idle, now), true
+			}
+		}
+	}
+	// Changing a connection's state costs less than a new one, but takes it from a session that would change it back.
+	isPoolFull := own != nil && int64(own.connectionCount) >= c.pool.sessionCount.Load()
+	switch {
+	case reusable != nil && (isPoolFull || s.slotCount >= s.limit || !c.mayOpen):
+		return s.borrow(reusable, now), true
+	case !c.mayOpen:
+	case isPoolFull && len(own.idle) > 0:
+		s.removeIdle(own.idle[0])
+	case s.slotCount >= s.limit && s.idle.Len() > 0:
+		s.removeIdle(s.idle.Front().Value.(*connection))
+	}
+	if c.mayOpen && s.slotCount < s.limit {
+		s.takeSlot(c.pool)
+		return nil, true
+	}
+	c.queuedAt, c.granted, c.element = now, make(chan *connection, 1), s.waiters.PushBack(c)
+	return nil, false
+}
+
+// withdraw ends a queued claim, and returns what it may have been granted meanwhile.
+func (s *connectionSet) withdraw(c *claim) {
+	s.mutex.Lock()
+	isQueued := c.element != nil
+	if isQueued {
+		s.waiters.Remove(c.element)
+	}
+	s.mutex.Unlock()
+	if isQueued {
+		return
+	}
+	if granted := <-c.granted; granted != nil {
+		s.release(granted, time.Now())
+	} else {
+		s.releaseSlot(c.pool)
+	}
+}
+
+// adopt makes a new connection the active one of a granted slot.
+func (s *connectionSet) adopt(opened *connection, p *pool, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	opened.partition = s.partitions[p]
+	s.setActive(opened, true, now)
+}
+
+// releaseSlot returns a granted slot in which no connection was opened.
+func (s *connectionSet) releaseSlot(p *pool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.freeSlot(s.partitions[p])
+	s.grantSlots()
+}
+
+// release returns a borrowed connection whose gateway is idle.
+func (s *connectionSet) release(c *connection, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var replacing *claim
+	element := s.waiters.Front()
+	for range min(s.waiters.Len(), maxSearchLength) {
+		waiter := element.Value.(*claim)
+		if waiter.canUse(c) {
+			s.grant(waiter, c)
+			return
+		}
+		if element = element.Next(); waiter.mayOpen && replacing == nil {
+			if replacing = waiter; now.Sub(waiter.queuedAt) > maxOvertakeTime {
+				break
+			}
+		}
+	}
+	s.setActive(c, false, now)
+	c.releasedAt, c.idleElement, c.partition.idle = now, s.idle.PushBack(c), append(c.partition.idle, c)
+	if replacing != nil || int64(c.partition.connectionCount) > c.partition.pool.sessionCount.Load() {
+		s.removeIdle(c)
+		s.grantSlots()
+	}
+}
+
+// discard closes a borrowed connection.
+func (s *connectionSet) discard(c *connection) {
+	c.close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setActive(c, false, time.Now())
+	s.freeSlot(c.partition)
+	s.grantSlots()
+}
+
+// setParked takes a pinned connection out of the load while its session is idle, or puts it back.
+func (s *connectionSet) setParked(c *connection, isParked bool, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setActive(c, !isParked, now)
+}
+
+func (s *connectionSet) trimPool(p *pool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for own := s.partitions[p]; own != nil && len(own.idle) > 0 && int64(own.connectionCount) > p.sessionCount.Load(); {
+		s.removeIdle(own.idle[0])
+	}
+	s.grantSlots()
+}
+
+// closeIdle calls shouldClose under the mutex.
+func (s *connectionSet) closeIdle(shouldClose func(*connection) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for element := s.idle.Front(); element != nil; {
+		idle := element.Value.(*connection)
+		if element = element.Next(); shouldClose(idle) {
+			s.removeIdle(idle)
+		}
+	}
+	s.grantSlots()
+}
+
+// wakeActive ends the reads of the selected connections, whose sessions then look at the replica's health.
+func (s *connectionSet) wakeActive(isSelected func(*connection) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.active {
+		if isSelected(c) {
+			_ = c.socket.SetReadDeadline(time.Unix(1, 0))
+		}
+	}
+}
+
+// closeActive ends the requests that have outlasted a shutdown.
+func (s *connectionSet) closeActive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.active {
+		c.close()
+	}
+}
+
+func (s *connectionSet) hasConnections(p *pool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.partitions[p] != nil
+}
+
+func (s *connectionSet) countActive() int {
+	_, activeCount, waiterCount := s.getCounts()
+	return activeCount + waiterCount
+}
+
+func (s *connectionSet) getCounts() (slotCount, activeCount, waiterCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.slotCount, len(s.active), s.waiters.Len()
+}
+
+// takeActiveTime returns the time that connections have been active or awaited since the previous call.
+func (s *connectionSet) takeActiveTime(now time.Time) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.countActiveTime(now)
+	activeTime := s.activeTime
+	s.activeTime = 0
+	return activeTime
+}
+
+// The remaining methods require the mutex.
+
+func (s *connectionSet) countActiveTime(now time.Time) {
+	if now.After(s.countedAt) {
+		if count := len(s.active) + s.waiters.Len(); count > 0 && !s.countedAt.IsZero() {
+			s.activeTime += time.Duration(count) * now.Sub(s.countedAt)
+		}
+		s.countedAt = now
+	}
+}
+
+func (s *connectionSet) setActive(c *connection, isActive bool, now time.Time) {
+	if s.countActiveTime(now); !isActive {
+		delete(s.active, c)
+		return
+	}
+	if s.active == nil {
+		s.active = map[*connection]struct{}{}
+	}
+	s.active[c] = struct{}{}
+}
+
+func (s *connectionSet) borrow(c *connection, now time.Time) *connection {
+	s.unlinkIdle(c)
+	s.setActive(c, true, now)
+	return c
+}
+
+func (s *connectionSet) unlinkIdle(c *connection) {
+	s.idle.Remove(c.idleElement)
+	index := slices.Index(c.partition.idle, c)
+	c.idleElement, c.partition.idle = nil, slices.Delete(c.partition.idle, index, index+1)
+}
+
+func (s *connectionSet) removeIdle(c *connection) {
+	s.unlinkIdle(c)
+	c.close()
+	s.freeSlot(c.partition)
+}
+
+func (s *connectionSet) takeSlot(p *pool) {
+	if s.partitions == nil {
+		s.partitions = map[*pool]*partition{}
+	}
+	if s.partitions[p] == nil {
+		s.partitions[p] = &partition{pool: p}
+	}
+	s.partitions[p].connectionCount++
+	s.slotCount++
+}
+
+func (s *connectionSet) freeSlot(own *partition) {
+	s.slotCount--
+	if own.connectionCount--; own.connectionCount == 0 {
+		delete(s.partitions, own.pool)
+	}
+}
+
+func (s *connectionSet) grantSlots() {
+	for element := s.waiters.Front(); element != nil && s.slotCount < s.limit; {
+		waiter := element.Value.(*claim)
+		if element = element.Next(); waiter.mayOpen {
+			s.takeSlot(waiter.pool)
+			s.grant(waiter, nil)
+		}
+	}
+}
+
+func (s *connectionSet) grant(waiter *claim, c *connection) {
+	s.waiters.Remove(waiter.element)
+	waiter.element = nil
+	waiter.granted <- c
+}

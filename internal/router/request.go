@@ -1,0 +1,177 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/router/routing"
+)
+
+// fault ends an attempt. Any other error ends the session.
+type fault struct {
+	kind  routing.Fault
+	cause error
+	// action is set if the fault has been decided already.
+	action routing.Action
+	// isConnectionIdle is set if the connection can serve another session.
+	isConnectionIdle bool
+}
+
+func (f *fault) Error() string { return fmt.Sprintf("%s: %v", f.kind, f.cause) }
+
+func (f *fault) isRefusal() bool { return f.kind <= routing.FaultMissing }
+
+// serveRequest gets the span's last request answered. It returns an error if the session has to end.
+func (s *session) serveRequest() error {
+	// refusal is the error that the client would have received without a retry.
+	var refusal *pgwire.Error
+	for index := len(s.span.requests) - 1; ; index = 0 {
+		err := s.runAttempt(index)
+		failed, isFault := errors.AsType[*fault](err)
+		if !isFault {
+			return err
+		}
+		if failed.action == routing.ActionContinue {
+			failed.action = s.decide(failed.kind, 0)
+		}
+		if failed.isRefusal() || failed.kind == routing.FaultBehind {
+			refusal = convertError(failed.cause)
+		}
+		if failed.isConnectionIdle {
+			s.connection.owner = nil
+			s.releaseConnection(time.Now())
+		}
+		s.discardConnection()
+		if failed.action != routing.ActionReplay && s.span.responses.isInMessage {
+			failed.action = routing.ActionClose
+		}
+		s.server.metrics.faults.WithLabelValues(failed.kind.String(), failed.action.String()).Inc()
+		switch failed.action {
+		case routing.ActionInterrupt:
+			s.commitState()
+			s.span.restartAtGroup(s.routing.Status(), s.explainFault(failed, refusal))
+		case routing.ActionFail:
+			return s.failGroup(s.explainFault(failed, refusal))
+		case routing.ActionClose:
+			return &pgwire.Error{Code: pgerrcode.AdminShutdown, Hint: "Connect again.", Message: fmt.Sprintf(
+				"terminating connection because the session has state that cannot move to another replica: %v", failed.cause)}
+		}
+	}
+}
+
+func (s *session) decide(kind routing.Fault, duration time.Duration) routing.Action {
+	attempt := routing.Attempt{Duration: duration, IsCanceled: s.isCanceled.Load()}
+	return s.routing.Decide(kind, attempt, s.server.fleet.view.Load().states, &s.server.budget, time.Now())
+}
+
+func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Error {
+	switch {
+	case s.isCanceled.Load():
+		return pgwire.ErrCanceledByUser
+	case refusal != nil:
+		return refusal
+	case failed.kind == routing.FaultUnavailable:
+		return convertError(failed.cause)
+	}
+	return &pgwire.Error{Code: pgerrcode.SerializationFailure, Hint: "Retry the transaction.",
+		Message: fmt.Sprintf("canceling the transaction because it could not move from its replica to another: %v", failed.cause)}
+}
+
+// runAttempt sends the span's requests from index on. If the session has no connection, index is 0.
+func (s *session) runAttempt(index int) error {
+	needsAttach := false
+	if s.connection == nil {
+		var err error
+		if needsAttach, err = s.prepareConnection(); err != nil {
+			return err
+		}
+	} else if s.isParked {
+		s.setParked(false, time.Now())
+		s.span.unnamed.isOnConnection = s.connection.hasUnnamedStatement
+	}
+	for ; index < len(s.span.requests); index, needsAttach = index+1, false {
+		if err := s.exchangeRequest(index, needsAttach); err != nil || s.span == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareConnection borrows a connection, and gives it the state at the start of the span. Unless it has to wait for
+// the result, it leaves the Attach to the first request.
+func (s *session) prepareConnection() (needsAttach bool, err error) {
+	previous := s.lastConnection
+	if _, err := s.acquireConnection(&s.state); isLoginRefusal(err) && !isTemporary(err) {
+		return false, err
+	} else if err != nil {
+		return false, &fault{kind: routing.FaultUnavailable, cause: err}
+	}
+	c, span := s.connection, s.span
+	span.responses.restart()
+	span.unnamed.restart(s.unnamedStatement)
+	span.isSkipping = false
+	// Any request elsewhere has replaced lastConnection, so this one's replica has all that the session has seen.
+	if c == previous && c.owner == s && s.routing.Status() == 'I' {
+		span.unnamed.isOnConnection = c.hasUnnamedStatement
+		return false, nil
+	}
+	c.owner = s
+	return true, s.restoreState()
+}
+
+// isTemporary reports whether err is the router's own error for a request that has got no connection.
+func isTemporary(err error) bool {
+	_, isOwn := errors.AsType[*pgwire.Error](err)
+	return isOwn
+}
+
+// commitState makes the state that the client has been told of the session's own.
+func (s *session) commitState() {
+	span := s.span
+	for index := range span.reports {
+		s.state.apply(&span.reports[index])
+	}
+	if statement := span.unnamed.delivered; span.unnamed.hasDelivered {
+		if cap(s.unnamedStatement) > max(clientBufferSize, 2*len(statement)) {
+			s.unnamedStatement = nil
+		}
+		s.unnamedStatement = append(s.unnamedStatement[:0], statement...)
+	}
+	span.reports, span.unnamed.hasDelivered = nil, false
+}
+
+func (s *session) endSpan() {
+	s.commitState()
+	s.span.recycle()
+	s.span = nil
+}
+
+// failGroup sends err, and ReadyForQuery once the client has ended the group.
+func (s *session) failGroup(err *pgwire.Error) error {
+	isComplete := s.span.requests[len(s.span.requests)-1].end == endReady
+	s.endSpan()
+	output := err.AppendResponse(nil, "ERROR")
+	if !isComplete {
+		if _, err := s.client.Write(output); err != nil {
+			return err
+		}
+		output = nil
+	}
+	for !isComplete {
+		s.releaseMessageMemory()
+		messageType, size, err := s.peekMessage()
+		if err == nil {
+			_, err = s.readMessage(size)
+		}
+		if err != nil || messageType == 'X' {
+			return errors.Join(err, errClientLeft)
+		}
+		isComplete = messageType == 'S'
+	}
+	_, writeErr := s.client.Write(pgwire.AppendMessage(output, 'Z', string(s.routing.FinishFailedGroup())))
+	return writeErr
+}

@@ -1,0 +1,20 @@
+// Package routing makes a router's decisions: which replica a transaction goes to, and what follows a fault. It does no I/O and
+// reads no clock, so the model test can run it through any order of events.
+//
+// A request is a client's messages up to the point at which it expects an answer. A span is the requests from one idle state
+// of the session to the next: one request outside an explicit transaction, or all of such a transaction. The router keeps a span's
+// requests and a hash of the responses that it has delivered. To replay a span is to send all its requests on another connection,
+// and to deliver only what follows an identical prefix. So the client sees exactly one execution, on one snapshot.
+//
+// Invariants:
+//
+//  1. Seen never decreases, and covers every result that has been delivered. Each connection gets it before the session's first
+//     request there, and answers only from snapshots that contain it.
+//  2. A span that may have had an effect outside its replica is never sent again, in whole or in part.
+//  3. A session whose state exists only in its connection never gets another one. It ends with that connection.
+//  4. A transaction continues after a fault only by a replay. If that is impossible, the client gets an error in that transaction.
+//  5. A canceled request is never sent again.
+//  6. A request goes to a replica that has refused it at most once more. It is repeated at most maxSlowRefusals times after a
+//     slow refusal and maxLossWeight times after a lost connection, and reaches at most two stores that stop during it.
+//  7. Each repetition takes a token from the Budget of its cause, so faults of one kind cannot exhaust the retries of another.
+package routing

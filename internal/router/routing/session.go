@@ -1,0 +1,298 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"slipstream/internal/pgwire/routerlink"
+)
+
+// Fault is why an attempt has not produced a response for the client.
+type Fault uint8
+
+// The faults. The first three are refusals: the replica has answered with an error that can be delivered.
+const (
+	FaultStale Fault = iota
+	FaultConflict
+	FaultMissing
+	// FaultSilent means that the replica does not answer probes. The connection may still work.
+	FaultSilent
+	// FaultWaiting means that the request waits for a snapshot.
+	FaultWaiting
+	// FaultLost means that the connection has ended.
+	FaultLost
+	// FaultStoreLost is FaultLost because the store has stopped during the request.
+	FaultStoreLost
+	// FaultExpired is FaultLost for a connection that had ended in the pool, before the request.
+	FaultExpired
+	// FaultBehind is FaultLost because the replica has not reached Seen in time.
+	FaultBehind
+	// FaultMismatch means that a replay has given other responses than the client has received.
+	FaultMismatch
+	// FaultUnavailable means that no replica has provided a connection in time.
+	FaultUnavailable
+	faultCount
+)
+
+var faultNames = [faultCount]string{
+	"stale", "conflict", "missing", "silent", "waiting", "lost", "store_lost", "expired", "behind", "mismatch", "unavailable"}
+
+func (f Fault) String() string { return faultNames[f] }
+
+// Action is what the router does after a Fault.
+type Action uint8
+
+// The actions. All but ActionContinue give up the connection.
+const (
+	// ActionContinue delivers the refusal, or keeps waiting.
+	ActionContinue Action = iota
+	// ActionReplay replays the span.
+	ActionReplay
+	// ActionInterrupt starts a new span in a transaction that has lost its snapshot, with the requests since the last ReadyForQuery.
+	ActionInterrupt
+	// ActionFail answers with an error, and skips the client's messages up to its Sync.
+	ActionFail
+	// ActionClose ends the session.
+	ActionClose
+	actionCount
+)
+
+var actionNames = [actionCount]string{"continue", "replay", "interrupt", "fail", "close"}
+
+func (a Action) String() string { return actionNames[a] }
+
+const (
+	// quickRefusalTime is the duration up to which a refusal has neither waited nor done much work.
+	quickRefusalTime = 100 * time.Millisecond
+	maxSlowRefusals  = 2
+	maxLossWeight    = 3
+	// storeLossWeight lets a request that stops a store run once more.
+	storeLossWeight = 2
+)
+
+// Session is the routing state of one client.
+type Session struct {
+	// Replica is where the session's latest attempt has gone.
+	Replica ReplicaID
+	// Seen is the newest snapshot of a delivered response. It came from seenOn at SeenAt.
+	Seen   routerlink.Point
+	SeenAt time.Time
+	seenOn ReplicaID
+
+	maxStaleness time.Duration
+	balanceAt    time.Time
+	// hasReadTypes is set if the client may have cached its replica's OIDs of types. It then moves only after a fault.
+	hasReadTypes bool
+	// isPinned is that of the report at the start of the span.
+	isPinned bool
+	// status is that of the last ReadyForQuery that the client has received.
+	status  byte
+	span    span
+	group   group
+	request request
+}
+
+type span struct {
+	// isTruncated is set if the router has dropped some of its requests.
+	isTruncated bool
+	// isPinned is that of the latest delivered report. Only a replay can then reproduce the session's state.
+	isPinned          bool
+	hasExternalEffect bool
+	// isInterrupted is set if it began with ActionInterrupt or after ActionFail, so its errors are not the replica's.
+	isInterrupted bool
+}
+
+// group is the requests since the last ReadyForQuery.
+type group struct {
+	isTruncated, hasDelivered bool
+	// hasBegun is set if the client has received the completion of a BEGIN, and hasChangedState that of another
+	// command whose effect an error does not undo.
+	hasBegun, hasChangedState bool
+}
+
+type request struct {
+	// tried holds the replicas to which it does not go, and refusers those of them that have refused it.
+	tried, refusers              []ReplicaID
+	slowRefusalCount, lossWeight int
+	hasRepeatedConflict          bool
+}
+
+// NewSession returns the state of a client that is logging in.
+func NewSession() Session { return Session{maxStaleness: routerlink.UnstatedStaleness, status: 'I'} }
+
+// Status returns the transaction status that the client knows.
+func (s *Session) Status() byte { return s.status }
+
+// IsPinned reports whether the session must keep its connection between transactions.
+func (s *Session) IsPinned() bool { return s.isPinned }
+
+// BeginRequest precedes the first attempt of a request.
+func (s *Session) BeginRequest() {
+	s.request = request{tried: s.request.tried[:0], refusers: s.request.refusers[:0]}
+}
+
+// NoteTruncation records that the router has dropped the span's earlier requests, with includesGroup also some of the current group.
+func (s *Session) NoteTruncation(includesGroup bool) {
+	s.span.isTruncated, s.group.isTruncated = true, s.group.isTruncated || includesGroup
+}
+
+// NoteExternalEffect must precede the permit for such a statement.
+func (s *Session) NoteExternalEffect() { s.span.hasExternalEffect = true }
+
+// Delivery describes responses that the router is about to send to the client.
+type Delivery struct {
+	// Point is the newest snapshot of the attempt, or zero.
+	Point routerlink.Point
+	// HasBegun and HasChangedState are those of group.
+	HasBegun, HasChangedState bool
+}
+
+// NoteDelivery must precede each write to the client.
+func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
+	g := &s.group
+	g.hasDelivered, g.hasBegun, g.hasChangedState = true, g.hasBegun || delivery.HasBegun, g.hasChangedState || delivery.HasChangedState
+	if point := delivery.Point; point.Position != 0 {
+		// The replica has checked that its history contains Seen. An imported snapshot can be older.
+		s.Seen, s.SeenAt, s.seenOn = routerlink.Point{History: point.History, Position: max(point.Position, s.Seen.Position)}, now, s.Replica
+	}
+}
+
+// NoteReport records the report of a request whose response is delivered.
+func (s *Session) NoteReport(report *routerlink.Report, now time.Time) {
+	s.span.isPinned, s.hasReadTypes = report.IsPinned, s.hasReadTypes || report.HasReadTypes
+	if report.HasSettings {
+		s.maxStaleness = report.MaxStaleness
+	}
+	if report.HasReadCatalog {
+		s.postponeBalancing(now.Add(affinityTime))
+	}
+}
+
+// FinishGroup follows the delivery of ReadyForQuery from a replica.
+func (s *Session) FinishGroup(status byte) {
+	if s.status, s.group = status, (group{}); status == 'I' {
+		s.isPinned, s.span = s.span.isPinned || s.span.hasExternalEffect, span{}
+	}
+}
+
+// FinishFailedGroup follows ActionFail, and returns the status for the router's own ReadyForQuery.
+func (s *Session) FinishFailedGroup() byte {
+	if s.status != 'I' || s.group.hasBegun {
+		s.status = 'E'
+	}
+	s.group, s.span = group{}, span{isInterrupted: s.status == 'E'}
+	return s.status
+}
+
+// Attempt describes the attempt that a Fault has hit.
+type Attempt struct {
+	Duration   time.Duration
+	IsCanceled bool
+}
+
+// Decide returns what follows a fault of the attempt on Replica.
+func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) Action {
+	isBound := s.isPinned || s.span.hasExternalEffect
+	canReplay := !isBound && !s.span.isTruncated && !attempt.IsCanceled
+	switch fault {
+	case FaultStale, FaultConflict, FaultMissing:
+		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered && s.retryRefusal(fault, attempt, fleet, budget, now) {
+			return ActionReplay
+		}
+		return ActionContinue
+	case FaultSilent, FaultWaiting:
+		if !isBound && attempt.IsCanceled && fault == FaultSilent { // The cancel request cannot reach the replica.
+			return s.giveUp(false)
+		}
+		if canReplay && s.hasBetterReplica(fault, fleet) && s.retryLoss(fault, budget, now) {
+			return ActionReplay
+		}
+		return ActionContinue
+	case FaultLost, FaultStoreLost, FaultExpired, FaultBehind:
+		if isBound {
+			return ActionClose
+		}
+		if attempt.IsCanceled || fault == FaultBehind && !s.hasBetterReplica(fault, fleet) || !s.retryLoss(fault, budget, now) {
+			return s.giveUp(false)
+		}
+		if canReplay {
+			return ActionReplay
+		}
+		return s.giveUp(true)
+	default:
+		if isBound {
+			return ActionClose
+		}
+		return s.giveUp(fault == FaultMismatch && !attempt.IsCanceled)
+	}
+}
+
+// giveUp ends the transaction. With mayResend the gateway gets the group again, and so decides which of its statements fails: ROLLBACK does not.
+func (s *Session) giveUp(mayResend bool) Action {
+	switch {
+	case s.span.isPinned || s.group.hasChangedState:
+		return ActionClose
+	case mayResend && s.status != 'I' && !s.group.hasDelivered && !s.group.isTruncated && !s.span.isInterrupted:
+		s.span = span{isInterrupted: true}
+		s.request.refusers = s.request.refusers[:0]
+		s.ClearExclusions()
+		return ActionInterrupt
+	default:
+		return ActionFail
+	}
+}
+
+// hasBetterReplica reports whether a replica that the request has not tried would serve it sooner than the present one.
+func (s *Session) hasBetterReplica(fault Fault, fleet Fleet) bool {
+	current := fleet.Find(s.Replica)
+	isCurrentDown := current == nil || !current.IsServing
+	return slices.ContainsFunc(fleet, func(r Replica) bool {
+		if r.ID == s.Replica || !r.IsServing || slices.Contains(s.request.tried, r.ID) {
+			return false
+		}
+		isFresher := isCurrentDown || r.Staleness < current.Staleness-stalenessMargin
+		return isFresher || fault == FaultBehind && hasReached(r.Point, s.Seen)
+	})
+}
+
+func (s *Session) retryLoss(fault Fault, budget *Budget, now time.Time) bool {
+	if fault == FaultExpired {
+		return budget.takeToken(fault, now)
+	}
+	r := &s.request
+	if r.lossWeight++; fault == FaultStoreLost {
+		r.lossWeight += storeLossWeight - 1
+	}
+	if r.lossWeight > maxLossWeight || !budget.takeToken(fault, now) {
+		return false
+	}
+	s.Exclude(s.Replica)
+	return true
+}
+
+func (s *Session) retryRefusal(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) bool {
+	r, isSlow := &s.request, attempt.Duration > quickRefusalTime
+	// The replicas of a primary that is down are all stale, and each would make the request wait as long.
+	if isSlow && (r.slowRefusalCount >= maxSlowRefusals || fault == FaultStale && !s.hasBetterReplica(fault, fleet)) {
+		return false
+	}
+	s.Exclude(s.Replica)
+	_, bestRank := s.findBestNow(fleet)
+	hasOther := bestRank < rankStale || bestRank == rankStale && fault != FaultStale
+	// A conflict ends with the schema change, so the same replica can answer.
+	if !hasOther && (fault != FaultConflict || r.hasRepeatedConflict) || !budget.takeToken(fault, now) {
+		return false
+	}
+	if hasOther {
+		r.refusers = append(r.refusers, s.Replica)
+	} else {
+		r.hasRepeatedConflict, r.tried = true, slices.DeleteFunc(r.tried, func(id ReplicaID) bool { return id == s.Replica })
+	}
+	if isSlow {
+		r.slowRefusalCount++
+	}
+	if fault == FaultMissing {
+		s.postponeBalancing(now.Add(affinityTime))
+	}
+	return true
+}

@@ -1,0 +1,216 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/router/routing"
+)
+
+const (
+	clientBufferSize = 2 << 10
+	// maxRequestSize keeps a request of several messages within the sockets' buffers. Its write could otherwise wait for
+	// a gateway that itself waits to write responses.
+	maxRequestSize = 32 << 10
+	// Messages above largeMessageSize share largeMessageBudget, which bounds the router's memory.
+	largeMessageSize   = 64 << 10
+	largeMessageBudget = 8 * pgwire.MaxMessageSize
+	// largeMessageTimeout is how long a client may send nothing in the middle of such a message.
+	largeMessageTimeout = 30 * time.Second
+)
+
+// session is one client.
+type session struct {
+	server *server
+	// socket is the TCP connection under client. Other goroutines only set its read deadline, or close it.
+	socket, client net.Conn
+	reader         pgwire.MessageReader
+	peer           pgwire.Peer
+	cancelKey      pgwire.CancelKey
+	pool           *pool
+	// isCounted is set if the server's clientCount includes the session, and isParked if its pinnedCount does.
+	isCounted, isParked bool
+	reservedBytes       int64 // its share of largeMessageBudget
+
+	routing routing.Session
+	replica *replica
+	// state and unnamedStatement are those at the start of the span. The latter is a Parse message, or empty.
+	state            sessionState
+	unnamedStatement []byte
+	// parameters are those that the client has received.
+	parameters     parameterSet
+	lastConnection *connection
+	// span is nil while the session is idle.
+	span *span
+
+	// isCanceled is set from a cancel request to the next group.
+	isCanceled atomic.Bool
+	mutex      sync.Mutex
+	connection *connection // written under mutex
+}
+
+var errClientLeft = errors.New("the client has ended the session")
+
+// relayRequests returns why the session has ended.
+func (s *session) relayRequests() error {
+	for {
+		err := s.readRequest()
+		if err == nil {
+			err = s.serveRequest()
+		}
+		if s.releaseMessageMemory(); err != nil {
+			return err
+		}
+	}
+}
+
+// readRequest adds the client's next messages to the span, up to one that the gateway answers with a report.
+func (s *session) readRequest() error {
+	for requestSize := 0; ; {
+		messageType, size, err := s.peekMessage()
+		switch {
+		case err != nil:
+			return err
+		case messageType == 'X':
+			return errClientLeft
+		case !strings.Contains("QPBDECHSFdcf", string(rune(messageType))):
+			return pgwire.NewError(pgerrcode.ProtocolViolation, "invalid frontend message type %d", messageType)
+		case requestSize == 0:
+			s.beginRequest()
+		case requestSize+size > maxRequestSize, messageType == 'Q' || messageType == 'F': // After an error the gateway skips these two.
+			s.span.finishRequest(endHeld)
+			return nil
+		}
+		message, err := s.readMessage(size)
+		if err != nil {
+			return err
+		}
+		s.span.addMessage(message)
+		switch requestSize += size; {
+		case messageType == 'H':
+			s.span.finishRequest(endFlush)
+		case messageType == 'S' || (messageType == 'Q' || messageType == 'F') && !s.span.isSkipping:
+			s.span.finishRequest(endReady)
+		case size > maxRequestSize || messageType == 'Q' || messageType == 'F':
+			s.span.finishRequest(endHeld)
+		default:
+			continue
+		}
+		return nil
+	}
+}
+
+func (s *session) beginRequest() {
+	if s.span == nil {
+		s.span = newSpan(s.routing.Status(), s.unnamedStatement)
+	}
+	if s.span.isAtGroupStart() {
+		s.isCanceled.Store(false)
+	}
+	if s.span.isFull() {
+		s.routing.NoteTruncation(s.span.truncate())
+	}
+	s.routing.BeginRequest()
+}
+
+// peekMessage waits for the header of the client's next message.
+func (s *session) peekMessage() (messageType byte, size int, err error) {
+	for len(s.reader.Unread()) < pgwire.HeaderSize {
+		if s.span == nil && s.routing.Status() == 'I' && s.server.isDraining.Load() {
+			return 0, 0, errShutdown
+		}
+		if err := s.reader.Fill(clientBufferSize); errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = s.socket.SetReadDeadline(time.Time{})
+		} else if err != nil {
+			return 0, 0, err
+		}
+	}
+	return s.reader.Unread()[0], pgwire.GetMessageSize(s.reader.Unread()), nil
+}
+
+// readMessage returns the message that peekMessage has announced. It is valid until the next read.
+func (s *session) readMessage(size int) ([]byte, error) {
+	isLarge := size > largeMessageSize && size <= pgwire.MaxMessageSize
+	if isLarge {
+		ctx, cancel := context.WithTimeout(s.server.stopped, largeMessageTimeout)
+		defer cancel()
+		if s.server.largeMessages.Acquire(ctx, int64(size)) != nil {
+			return nil, pgwire.NewError(pgerrcode.OutOfMemory, "other clients' large messages have used the router's memory for %s", largeMessageTimeout)
+		}
+		s.reservedBytes += int64(size)
+		defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()
+	}
+	for receivedSize := 0; ; {
+		startedAt := time.Time{}
+		if isLarge {
+			startedAt = time.Now()
+			_ = s.socket.SetReadDeadline(startedAt.Add(largeMessageTimeout))
+		}
+		message, err := s.reader.ReadMessage(pgwire.MaxMessageSize)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return message, err
+		}
+		if isLarge && len(s.reader.Unread()) == receivedSize && time.Since(startedAt) >= largeMessageTimeout {
+			return nil, pgwire.NewError(pgerrcode.ProtocolViolation,
+				"the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size)
+		}
+		receivedSize = len(s.reader.Unread())
+		_ = s.socket.SetReadDeadline(time.Time{})
+	}
+}
+
+// releaseMessageMemory follows the write of a large message to the gateway. The span's copy is bounded by the number of connections.
+func (s *session) releaseMessageMemory() {
+	if s.reservedBytes > 0 {
+		s.server.largeMessages.Release(s.reservedBytes)
+		s.reservedBytes = 0
+	}
+	s.reader.Shrink(clientBufferSize)
+}
+
+// setParked records whether a pinned session keeps its connection between two spans.
+func (s *session) setParked(isParked bool, now time.Time) {
+	if isParked == s.isParked {
+		return
+	}
+	if s.isParked = isParked; isParked {
+		s.server.pinnedCount.Add(1)
+	} else {
+		s.server.pinnedCount.Add(-1)
+	}
+	s.connection.replica.connections.setParked(s.connection, isParked, now)
+}
+
+// close sends cause, if that is meant for the client, and releases everything that the session holds.
+func (s *session) close(cause error) {
+	s.setParked(false, time.Now())
+	s.discardConnection()
+	s.releaseMessageMemory()
+	s.setReplica(nil)
+	s.server.removeSession(s)
+	if s.pool != nil {
+		s.server.leavePool(s.pool)
+	}
+	if s.isCounted {
+		s.server.clientCount.Add(-1)
+	}
+	_ = s.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+	response, _ := errors.AsType[*replicaError](cause)
+	switch fatal := convertError(cause); {
+	case s.span != nil && s.span.responses.isInMessage: // The client would take an error for the rest of a row.
+	case response != nil && !response.isError():
+		_, _ = s.client.Write(response.message)
+	case fatal != nil:
+		_, _ = s.client.Write(fatal.AppendResponse(nil, "FATAL"))
+	}
+	_ = s.client.Close()
+}

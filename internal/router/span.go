@@ -1,0 +1,226 @@
+package router
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/router/routing"
+)
+
+const (
+	// maxSpanSize bounds the earlier requests that the router keeps for a replay.
+	maxSpanSize = 1 << 20
+	// maxHeldSize is how much of a response the router holds back, so that another attempt can replace it.
+	maxHeldSize = 256 << 10
+	// maxReusedSize bounds the buffers of a span that the next one takes over.
+	maxReusedSize = 64 << 10
+)
+
+// requestEnd is how a request ends.
+type requestEnd uint8
+
+const (
+	// endReady is a Sync or a simple query, which ends a group.
+	endReady requestEnd = iota
+	endFlush
+	// endHeld is a Flush of the router's own. The client does not expect the responses yet.
+	endHeld
+)
+
+// request locates one request in span.messages.
+type request struct {
+	endOffset int
+	end       requestEnd
+}
+
+// span holds what the router needs to replay the requests since the session was last idle.
+type span struct {
+	messages []byte
+	requests []request
+	// groupIndex is that of the first request after the last ReadyForQuery.
+	groupIndex int
+	// isSkipping is set while the gateway skips the client's messages up to Sync. hasTruncatedGroup is set if some of the group are gone.
+	isSkipping, hasTruncatedGroup bool
+	// attach has the transaction in which the span begins.
+	attach routerlink.Attach
+	// reports holds the delivered reports that change the session's state, which they do when the span ends.
+	reports   []routerlink.Report
+	unnamed   unnamedTracker
+	responses responses
+	output    []byte // the next write to the gateway
+}
+
+var spanCache = sync.Pool{New: func() any { return &span{} }}
+
+func newSpan(status byte, unnamedStatement []byte) *span {
+	s := spanCache.Get().(*span)
+	s.attach.IsFailed, s.unnamed.current = status == 'E', unnamedStatement
+	s.responses.hasher.SetSeed(hashSeed)
+	return s
+}
+
+func (s *span) recycle() {
+	if max(cap(s.messages), cap(s.responses.held), cap(s.output)) <= maxReusedSize {
+		*s = span{messages: s.messages[:0], requests: s.requests[:0], responses: responses{held: s.responses.held[:0]}, output: s.output[:0]}
+		spanCache.Put(s)
+	}
+}
+
+func (s *span) isAtGroupStart() bool { return s.groupIndex == len(s.requests) && !s.hasTruncatedGroup }
+
+func (s *span) isFull() bool { return len(s.messages) > maxSpanSize }
+
+func (s *span) addMessage(message []byte) { s.messages = append(s.messages, message...) }
+
+func (s *span) finishRequest(end requestEnd) {
+	if end == endHeld {
+		s.messages = pgwire.AppendMessage(s.messages, 'H')
+	}
+	s.requests = append(s.requests, request{len(s.messages), end})
+}
+
+func (s *span) getStartOffset(index int) int {
+	if index == 0 {
+		return 0
+	}
+	return s.requests[index-1].endOffset
+}
+
+func (s *span) getRequest(index int) []byte {
+	return s.messages[s.getStartOffset(index):s.requests[index].endOffset]
+}
+
+// truncate drops all requests, and reports whether that includes some of the current group.
+func (s *span) truncate() (includesGroup bool) {
+	s.hasTruncatedGroup = !s.isAtGroupStart()
+	s.messages, s.requests, s.groupIndex = nil, s.requests[:0], 0
+	return s.hasTruncatedGroup
+}
+
+// restartAtGroup makes the current group the span's first, in a transaction that gets interruption.
+func (s *span) restartAtGroup(status byte, interruption *pgwire.Error) {
+	offset := s.getStartOffset(s.groupIndex)
+	s.messages, s.requests, s.groupIndex = s.messages[offset:], s.requests[s.groupIndex:], 0
+	for index := range s.requests {
+		s.requests[index].endOffset -= offset
+	}
+	s.attach = routerlink.Attach{IsFailed: status == 'E', Interruption: interruption}
+	s.responses.delivered = checksum{}
+}
+
+// checksum identifies a prefix of an attempt's responses.
+type checksum struct {
+	size int64
+	hash uint64
+}
+
+// responses is the stream of an attempt's responses. A replay verifies the part that has been delivered, and holds back the rest.
+type responses struct {
+	hasher       maphash.Hash
+	receivedSize int64
+	delivered    checksum
+	held         []byte
+	// delivery describes held.
+	delivery routing.Delivery
+	// isInMessage is set if the delivered part ends within a message.
+	isInMessage bool
+}
+
+// restart precedes another attempt.
+func (r *responses) restart() {
+	r.hasher.Reset()
+	r.receivedSize, r.held, r.delivery = 0, r.held[:0], routing.Delivery{}
+}
+
+// isVerifying reports whether the client has received the next responses already.
+func (r *responses) isVerifying() bool { return r.receivedSize < r.delivered.size }
+
+// add appends piece, of which comparable is the form that is equal on all replicas. It returns false if the delivered part has differed.
+func (r *responses) add(piece, comparable []byte) bool {
+	if r.isVerifying() {
+		size := min(int64(len(piece)), r.delivered.size-r.receivedSize)
+		_, _ = r.hasher.Write(comparable[:size])
+		if r.receivedSize += size; !r.isVerifying() && r.hasher.Sum64() != r.delivered.hash {
+			return false
+		}
+		piece, comparable = piece[size:], comparable[size:]
+	}
+	_, _ = r.hasher.Write(comparable)
+	r.receivedSize, r.held = r.receivedSize+int64(len(piece)), append(r.held, piece...)
+	return true
+}
+
+// unnamedTracker follows the unnamed prepared statement. Most are replaced by the next request, so reports omit them, and a
+// connection gets one only when a request uses it.
+type unnamedTracker struct {
+	// current is the Parse message of the statement after the groups that the attempt has completed, or empty.
+	current []byte
+	// delivered is current as of the last ReadyForQuery that the client has received, if hasDelivered is set.
+	delivered    []byte
+	hasDelivered bool
+	// isOnConnection is set if the attempt's connection has the client's statement, or knows that there is none.
+	isOnConnection bool
+
+	// candidate is the group's latest such message, and candidateNumber its number among the group's Parse messages, from 1.
+	candidate                                   []byte
+	candidateNumber, sentCount, completionCount int
+	// addedNumber is the number of the Parse that the router has added to the group, or zero. namedNumber is that of the first named one.
+	addedNumber, namedNumber int
+}
+
+// appendRequest appends the messages of a request, and the unnamed statement before its first use on the connection.
+func (u *unnamedTracker) appendRequest(output, messages []byte) []byte {
+	for len(messages) > 0 {
+		message := messages[:pgwire.GetMessageSize(messages)]
+		fields, usesUnnamed := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}, false
+		switch messages = messages[len(message):]; message[0] {
+		case 'P':
+			if u.sentCount++; len(fields.ReadName()) == 0 {
+				u.candidate, u.candidateNumber, u.isOnConnection = message, u.sentCount, true
+			} else if u.namedNumber == 0 {
+				u.namedNumber = u.sentCount
+			}
+		case 'Q':
+			u.current, u.candidate, u.isOnConnection = nil, nil, true
+		case 'C':
+			if fields.ReadUint8() == 'S' && len(fields.ReadName()) == 0 {
+				u.current, u.candidate, u.isOnConnection = nil, nil, true
+			}
+		case 'B':
+			fields.ReadName()
+			usesUnnamed = len(fields.ReadName()) == 0
+		case 'D':
+			usesUnnamed = fields.ReadUint8() == 'S' && len(fields.ReadName()) == 0
+		}
+		if usesUnnamed && !u.isOnConnection && len(u.current) > 0 {
+			u.sentCount++
+			output, u.addedNumber, u.isOnConnection = append(output, u.current...), u.sentCount, true
+		}
+		output = append(output, message...)
+	}
+	return output
+}
+
+// noteCompletion handles a ParseComplete. It reports whether that is the client's, and whether a named statement may now exist.
+func (u *unnamedTracker) noteCompletion() (isClients, mayBeNamed bool) {
+	u.completionCount++
+	return u.completionCount != u.addedNumber, u.namedNumber != 0 && u.completionCount >= u.namedNumber
+}
+
+// finishGroup handles ReadyForQuery. A Parse that has failed or was skipped leaves no statement for another connection.
+func (u *unnamedTracker) finishGroup() {
+	if u.candidate != nil {
+		if u.current = nil; u.completionCount >= u.candidateNumber {
+			u.current = u.candidate
+		}
+	}
+	u.isOnConnection = u.isOnConnection && (u.addedNumber == 0 || u.completionCount >= u.addedNumber)
+	u.candidate, u.sentCount, u.completionCount, u.addedNumber, u.namedNumber = nil, 0, 0, 0, 0
+}
+
+// restart precedes an attempt on another connection, from a span's start at which the session had statement.
+func (u *unnamedTracker) restart(statement []byte) {
+	*u = unnamedTracker{current: statement, delivered: u.delivered, hasDelivered: u.hasDelivered}
+}
