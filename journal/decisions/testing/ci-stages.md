@@ -1,0 +1,33 @@
+# A CI that fails only for real faults
+
+**Problem.** Three of six whole runs before a release failed for three different causes. The last was the checker's own logical slot, which PostgreSQL could not decode
+([the server's bug](../../bugs/sources/undecodable-transaction.md)); the oracle then retried from the same position for ever.
+
+## The oracle's commit order
+
+| Option | Verdict |
+|---|---|
+| Skip the undecodable transaction | It loses commits, so the oracle is no longer exact. |
+| `pg_walinspect` | Not in 14, and it cannot be asked after the fast shutdown of a switchover. |
+| `pg_waldump` | Needs the primary's files, which a run against separate machines lacks. |
+| The product's `xlog` package | A defect in it would hide itself. |
+| A physical replication stream and a splitter of about 100 lines | Chosen. A shutdown delivers all WAL to it, and it verifies each record's CRC. |
+
+The writers already named each transaction in a logical message. Its record has the XID in its header, so no writer has to ask for `pg_current_xact_id()`,
+and a transaction whose client lost the connection is still identified. A test compares 2,000 end positions with logical decoding, across page boundaries, segment switches and reconnects.
+Two cases needed a rule: zeros follow a segment switch, and after a crash a page without the continuation flag cancels the partial record before it.
+
+## Stages
+
+Chaos runs asserted 10 s and 60 s bounds while four other packages ran under the race detector. They now run alone, with the same bounds and seeds.
+The stage is chosen by the test's name, because a marker inside a test can skip that test but cannot skip all the others.
+
+`make test-unit` is `go test -short`: the functions that start a server skip, so no test has to be labelled. That first took 2 minutes on 8 busy CPUs. Eight tests with
+real 30 s timers, Spin or 150 seeds then got an explicit skip, which gave 47 s with compilation on the same CPUs.
+
+## One `initdb` for each test process
+
+A plain copy of a data directory has the same system identifier, and nodes tell primaries apart by it. So the copy gets a new one in `pg_control` and in the first WAL page.
+The template is held in memory, which leaves nothing to clean up. Nodes still run their own `initdb`, because that is the product.
+
+CPU seconds (user and system) of the pgoutput tests, alternating on a busy machine: 65 and 61 with `initdb`; 45, 43 and 40 with the template. The third figure with `initdb` was not kept.
