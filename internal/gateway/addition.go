@@ -81,10 +81,14 @@ type laterChanges struct {
 }
 
 func addToSet[Element comparable](set *map[Element]bool, element Element) {
-	if *set == nil {
-		*set = map[Element]bool{}
+	addToMap(set, element, true)
+}
+
+func addToMap[Key comparable, Value any](entries *map[Key]Value, key Key, value Value) {
+	if *entries == nil {
+		*entries = map[Key]Value{}
 	}
-	(*set)[element] = true
+	(*entries)[key] = value
 }
 
 // noteTracedObject records a relation or function of a query tree in the current block.

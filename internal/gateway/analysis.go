@@ -108,7 +108,7 @@ func (s *session) waitForDefinitions() *queryRequirements {
 		return nil
 	}
 	requirements := newQueryRequirements()
-	requirements.isAnalysis, requirements.possible = true, latestRequirement
+	requirements.isAnalysis = true
 	if current := s.block.Load(); current.hasTransactionSnapshot() {
 		requirements.analysisRefusal = current.lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
 	} else {

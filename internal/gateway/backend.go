@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"os"
+
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
@@ -77,6 +79,9 @@ func (r request) isClientExecution() bool {
 	return r.mode == responseForward && (r.messageType == 'E' || r.messageType == 'Q')
 }
 
+// isFromClient reports whether the client receives the response.
+func (r request) isFromClient() bool { return r.mode == responseForward }
+
 // isSyncPoint reports whether the backend answers the request with ReadyForQuery, also if it fails.
 func (r *request) isSyncPoint() bool {
 	return r.messageType == 'Q' || r.messageType == 'F' || r.messageType == 'S'
@@ -110,11 +115,11 @@ var boundaries = [boundaryCount]struct{ name, sql string }{
 
 // backend is a session's connection to the store, with the requests that are queued or in flight.
 type backend struct {
-	conn       *transport.Socket
-	reader     pgwire.MessageReader
-	socketPath string
-	processID  uint32
-	cancelKey  string
+	conn      *transport.Socket
+	reader    pgwire.MessageReader
+	processID uint32
+	// process refers to the backend even if another one reuses processID.
+	process *os.Process
 
 	output   []byte
 	requests []request

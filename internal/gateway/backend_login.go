@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"crypto/rand"
+	"maps"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +51,7 @@ func (s *session) connectBackend() bool {
 	}
 	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
 	delete(parameters, "replication")
+	maps.Copy(parameters, traceDefaults)
 
 	b := &s.backend
 	dialed, err := net.DialTimeout("unix", s.login.store.SocketPath, pgwire.HandshakeTimeout)
@@ -61,9 +64,9 @@ func (s *session) connectBackend() bool {
 		s.refuseConnection("could not set up a connection to its store: " + err.Error())
 		return false
 	}
-	b.conn, b.reader, b.socketPath = conn, pgwire.NewMessageReader(conn, backendBufferSize), s.login.store.SocketPath
+	b.conn, b.reader = conn, pgwire.NewMessageReader(conn, backendBufferSize)
 	_ = conn.SetDeadline(time.Now().Add(pgwire.HandshakeTimeout))
-	_, _ = conn.Write(pgwire.EncodeStartup(parameters)) // A failed write shows as a failed read.
+	_, _ = conn.Write(pgwire.EncodeStartup(convertToStoredNames(parameters))) // A failed write shows as a failed read.
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK))
 	if !s.relayStartupResponses() || !s.readLoginSettings() {
 		return false
@@ -124,7 +127,8 @@ func (s *session) relayStartupResponses() bool {
 				s.abort(pgwire.NewError(pgerrcode.InternalError, "the store asked for a password on its private socket"))
 			}
 		case 'K':
-			b.processID, b.cancelKey = uint32(fields.ReadInt32()), string(fields.Rest)
+			b.processID = uint32(fields.ReadInt32())
+			b.process, _ = os.FindProcess(int(b.processID)) // It cannot fail on Unix.
 		case 'S':
 			s.noteParameterStatus(fields.Rest)
 		case 'Z':
@@ -140,6 +144,8 @@ func (s *session) relayStartupResponses() bool {
 
 // readLoginSettings refuses the login if its options or the role's defaults hold an invalid value.
 func (s *session) readLoginSettings() bool {
+	s.subscribeToReports()
+	s.queueMark(endTraceSQL, 0, 0)
 	values, ok := s.showSettings()
 	if !ok {
 		s.abort(pgwire.NewError(pgerrcode.InternalError, "could not read the session's settings"))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"regexp"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 	beginStagingSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 )
 
-var verifySQL = "SELECT * FROM slipstream.describe_transaction('" + strings.Join(settingNames[:], "', '") + "')"
+const verifySQL = "SELECT * FROM slipstream.describe_transaction()"
 
 // block is a read-only transaction block in a session's backend. A reading block has imported the
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
@@ -58,6 +57,8 @@ type blockUsage struct {
 	roleUsage
 	// effects is the union of the effects of its queries, and latestEffects holds those of the latest one.
 	effects, latestEffects statementEffects
+	// directEffects is the result of findDirectEffects for the latest one, if it is traced.
+	directEffects statementEffects
 	// preparedEffects holds those for which prepareForEffects has run in the current statement.
 	preparedEffects statementEffects
 	hasNamedPortal  bool
@@ -119,9 +120,6 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
 		return false
 	}
-	if !s.block.Load().hasTransactionSnapshot() && !s.waitForExpectedRequirement(next) {
-		return false
-	}
 	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
 	if !s.confirmMinPosition(&requirement) {
 		return false
@@ -152,9 +150,11 @@ func (s *session) prepareQuery(next *statement.Statement) bool {
 	current.effects |= current.latestEffects
 	s.noteQueryWords(next)
 	s.queueRoleLookup()
-	if requirements := s.noteQueryRequirements(next, current.latestEffects); requirements != nil {
+	if s.noteQueryRequirements(next, current.latestEffects) != nil {
 		s.acceptRequirements()
-		s.beginCallCounting(requirements)
+	}
+	if current.directEffects = 0; current.latestEffects&needsTrace != 0 {
+		current.directEffects = s.definitionIndex.findDirectEffects(next, current.latestEffects)
 	}
 	s.prepareForEffects(current.latestEffects)
 	return !s.hasError
@@ -169,21 +169,17 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 		return false
 	}
 	index := s.server.definitions.getIndex(s.server.config.Publisher.CatalogRevision())
-	return index != nil && index.getEffects(query.Words) == 0
+	return index != nil && index.getEffects(query.Words)&^handlerEffects == 0
 }
 
 // checkEffects runs the query that was queued last, which may change settings, and completes its result
 // only if its snapshot meets the requirement that it leaves. Otherwise the query runs again if it can.
 func (s *session) checkEffects(query *statement.Statement) {
 	defer s.releaseCompletion()
-	previous := s.settings.requirement
 	if !s.verifyBlock() {
 		return
 	}
 	setsOnlySession := s.setsOnlySession(query)
-	if !setsOnlySession {
-		s.requireErasedRequirement(previous)
-	}
 	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()) != nil {
 		requirement := s.getRequirement(s.server.DefaultMaxStaleness())
 		var wait func()
@@ -194,9 +190,6 @@ func (s *session) checkEffects(query *statement.Statement) {
 		if !s.repeatAttempt(requirement, wait) || !s.finishVerification() {
 			return
 		}
-	}
-	if found := s.block.Load().latestEffects; found&changesSettings != 0 && found&namesMinLSN != 0 {
-		s.settings.minPositionStatedAt = snapshot.Now() // A function can have assigned an equal value from another timeline.
 	}
 	if setsOnlySession {
 		s.acceptRequirements()
@@ -234,10 +227,14 @@ func (s *session) confirmMinPosition(requirement *snapshot.FreshnessRequirement)
 // checkLaterRequirement refuses a query if its transaction has raised its requirement beyond its snapshot.
 func (s *session) checkLaterRequirement(current *block) {
 	if err := current.lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
-		refusal := s.noteRefusal(err)
-		refusal.Hint = "The transaction already has its snapshot. State the demand before its first query."
-		s.fail(refusal)
+		s.refuseLaterRequirement(err)
 	}
+}
+
+func (s *session) refuseLaterRequirement(err error) {
+	refusal := s.noteRefusal(err)
+	refusal.Hint = "The transaction already has its snapshot. State the freshness requirement before its first query."
+	s.fail(refusal)
 }
 
 func (s *session) noteRefusal(err error) *pgwire.Error {
@@ -432,12 +429,14 @@ func (s *session) finishVerification() bool {
 		}
 		return false
 	}
-	values := s.backend.takeValues(3 + len(settingNames) + 1)
-	transactionID, readOnly, isolation, settings, heldCursors := values[0], values[1], values[2], settingValues(values[3:]), values[len(values)-1]
+	values := s.backend.takeValues(5 + len(settingNames))
+	transactionID, readOnly, isolation, settings, heldCursors := values[0], values[1], values[2], settingValues(values[5:]), values[3]
 	if settings != s.settings.values {
 		s.transaction.changedSettings = true
 	}
 	switch {
+	case !s.finishSetCommandCheck(values[4]):
+		return false
 	case transactionID != "" || readOnly != "on":
 		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
 	case current.lease != nil && isolation != "repeatable read":
@@ -454,7 +453,7 @@ func (s *session) finishVerification() bool {
 // canRetainBlock reports whether the client could not tell the block from a new one.
 func (s *session) canRetainBlock(current *block) bool {
 	t := &s.transaction
-	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.effects == 0 && !current.hasDifferentQueries && !t.isExplicit &&
+	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.effects&^handlerEffects == 0 && !current.hasDifferentQueries && !t.isExplicit &&
 		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
 }
 

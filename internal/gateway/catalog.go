@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres"
@@ -43,6 +44,8 @@ type login struct {
 	verifier string
 	// ruleMethod is the authentication method of the host rule that admitted the client.
 	ruleMethod hba.Method
+	// canBecomeSuperuser is set for a superuser of the primary and for its members.
+	canBecomeSuperuser bool
 	// settingNames lists the settings for which the role or database has a default.
 	settingNames []string
 	// parameters are the client's startup parameters, by lower-case name.
@@ -68,15 +71,17 @@ func (c *catalog) readLogin(name string, found *login) error {
 	const sql = `
 		SELECT role.oid, 'slipstream.get_store_snapshot()'::regprocedure::oid, pg_postmaster_start_time(),
 			coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
-			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
-				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid)),
+			pg_has_role(role.oid, 'slipstream_superusers', 'MEMBER'),
+			ARRAY(SELECT replace(lower(split_part(setting, '=', 1)), '` + statement.StoredSettingPrefix + `', '` + settingPrefix + `')
+				FROM pg_db_role_setting, unnest(setconfig) setting WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid)),
 			(SELECT concat(sum(hash_array_extended(setconfig, (setrole = 0)::int))) FROM pg_db_role_setting
 				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))
 		FROM pg_authid role, pg_database database
 		WHERE rolname = convert_from($1, getdatabaseencoding())::name AND NOT rolsuper AND datname = current_database()`
 	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
 		const characterNotInRepertoire = "22021"
-		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.snapshotFunctionOID, &found.storeStartedAt, &found.verifier, &found.settingNames, &found.defaultsHash))
+		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.snapshotFunctionOID, &found.storeStartedAt, &found.verifier,
+			&found.canBecomeSuperuser, &found.settingNames, &found.defaultsHash))
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || serverError.Code != characterNotInRepertoire) {
 			return err
 		}

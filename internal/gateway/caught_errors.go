@@ -1,48 +1,167 @@
 package gateway
 
 import (
-	"encoding/hex"
+	"context"
+	"debug/elf"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
 
-// This file covers the errors that only a store raises and that no notice announces. An exception handler could hide them.
+// PostgreSQL itself raises some errors that the primary would not, and it logs no error that an exception handler catches.
+// slipstream.list_unavailable_objects has all their causes. A statement that has both a handler and such a cause is refused.
+// Its words only decide whether it is traced. The trace then shows which definitions it really uses.
 
-// deniedFunctionWord is the word that describeDefinitionsSQL adds to the source of a function whose calls raise such an error.
-const deniedFunctionWord = "slipstream_denied_function"
+const (
+	// missingNameWord is the word that describeDefinitionsSQL adds to a source with a locale's collation that the store lacks.
+	missingNameWord = "slipstream_missing_name"
+	// superuserWord is the one that it adds to a SECURITY DEFINER function of a superuser of the primary.
+	superuserWord = "slipstream_superuser_function"
 
-var deniedFunctionToken = getNameWord(deniedFunctionWord)
+	hiddenErrorSuffix = ", and an exception handler could hide that"
+)
 
-var errUnavailableFunction = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
-	Message: "the query calls a function that this replica lacks or has in another version, and an exception handler could hide that",
-	Hint:    "slipstream status lists the function or its extension."}
+var (
+	errUnavailableObject = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+		Message: "the query can use an object that this replica lacks, denies or has in another version" + hiddenErrorSuffix,
+		Hint:    "slipstream status lists what is not replicated. Run the query on the primary."}
+	errNeedsSuperuser = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+		Message: "the query uses a function or parameter that can need a superuser, which a replica does not have" + hiddenErrorSuffix,
+		Hint:    "Run the query on the primary."}
+	errAlteredTrace = &pgwire.Error{Code: pgerrcode.FeatureNotSupported,
+		Message: "the query assigns a debugging parameter on which the replica's checks depend",
+		Hint: "Leave debug_print_rewritten, debug_print_plan, debug_pretty_print and trace_notify unchanged. " +
+			"With client_min_messages = log or lower in a function, set client_encoding to UTF8."}
+)
 
-var errUnconvertibleTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
-	Message: untracedQueryMessage + "it has an exception handler, and client_encoding lacks a character of its functions or columns",
-	Hint:    "Set client_encoding to UTF8."}
+// unavailableKind is a value of the first column of slipstream.list_unavailable_objects.
+type unavailableKind string
 
-// isDenialHidden reports whether the traced definition oid is a denied function, and the current block has an exception handler.
-func (s *session) isDenialHidden(oid uint32) bool {
-	return s.block.Load().effects&hidesCalls != 0 && s.definitionIndex.byOwner[oid]&callsDeniedFunction != 0 &&
-		slices.ContainsFunc(s.definitionIndex.graph.byOwner[oid], func(node *definitionNode) bool { return slices.Contains(node.words, deniedFunctionToken) })
+const (
+	// kindMissing is a name whose lookup fails, which leaves no trace.
+	kindMissing unavailableKind = "missing"
+	// kindDenied is a function that a replica lets nobody, or fewer roles than the primary, call.
+	kindDenied unavailableKind = "denied"
+	// kindSuperuser is a function or parameter that the primary's superusers may use only on the primary.
+	kindSuperuser unavailableKind = "superuser"
+	// kindLibrary is a function in C. It is like kindSuperuser if its library can ask whether the caller is one.
+	kindLibrary unavailableKind = "library"
+)
+
+var unavailableEffects = map[unavailableKind]statementEffects{
+	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
 }
 
-// queueConversionCheck fails the group if the trace of the latest query can have a character that the client's encoding lacks.
-func (s *session) queueConversionCheck() {
-	words := s.block.Load().latestWords
-	s.backend.queueRowQuery("SELECT slipstream.list_unconvertible_names()", func(values []string) {
-		syntheticTokens := map[statement.TokenHash]bool{}
-		for encodedName := range strings.FieldsSeq(values[0]) {
-			name, _ := hex.DecodeString(encodedName)
-			syntheticTokens[getNameToken(string(name))] = true
-		}
-		if s.definitionIndex.graph.canReach(words, syntheticTokens) {
-			s.fail(errUnconvertibleTrace)
-		}
+type unavailableObject struct {
+	kind unavailableKind
+	// functionOID is zero for other objects. name is empty for a function that a query can call without a word.
+	functionOID   uint32
+	name, library string
+}
+
+// listUnavailableObjects requires c.lock.
+func (c *definitionCache) listUnavailableObjects(ctx context.Context, conn *pgx.Conn) ([]unavailableObject, error) {
+	const sql = "SELECT kind, function_oid, convert_to(name, getdatabaseencoding()), library FROM slipstream.list_unavailable_objects() ORDER BY 1, 2, 3"
+	rows, _ := conn.Query(ctx, sql) // CollectRows returns the error.
+	objects, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (object unavailableObject, err error) {
+		var name []byte
+		err = row.Scan(&object.kind, &object.functionOID, &name, &object.library)
+		object.name = string(name)
+		return object, err
 	})
+	return slices.DeleteFunc(objects, func(object unavailableObject) bool {
+		if _, isKnown := c.checksSuperuser[object.library]; !isKnown && object.kind == kindLibrary {
+			c.checksSuperuser[object.library] = importsSuperuserCheck(object.library)
+		}
+		return object.kind == kindLibrary && !c.checksSuperuser[object.library]
+	}), err
+}
+
+// importsSuperuserCheck is also true for a library that cannot be read.
+func importsSuperuserCheck(path string) bool {
+	if filepath.Ext(path) != ".so" {
+		path += ".so"
+	}
+	library, err := elf.Open(path)
+	if err != nil {
+		return true
+	}
+	defer library.Close()
+	symbols, err := library.ImportedSymbols()
+	return err != nil || slices.ContainsFunc(symbols, func(symbol elf.ImportedSymbol) bool { return strings.HasPrefix(symbol.Name, "superuser") })
+}
+
+// addUnavailableObjects precedes the propagation of effects through the definitions.
+func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
+	for _, object := range objects {
+		effect := unavailableEffects[object.kind]
+		token, isOperator := statement.GetOperatorToken(object.name)
+		if !isOperator {
+			token = getNameToken(object.name)
+		}
+		if object.name == "" {
+			i.global |= effect
+		} else {
+			i.byWord[token] |= effect
+		}
+		if object.functionOID != 0 {
+			i.byOwner[object.functionOID] |= effect
+			i.byCall[object.functionOID] |= effect
+		}
+		i.hasMissingName = i.hasMissingName || object.kind == kindMissing
+	}
+}
+
+// findDirectEffects returns the effects of the code of a query that no trace shows: its own as a DO block, and the checks of its domains.
+func (i *effectIndex) findDirectEffects(query *statement.Statement, found statementEffects) (direct statementEffects) {
+	if query.Command == statement.CommandDo {
+		return found &^ callsDeniedFunction
+	}
+	for _, word := range query.Words {
+		if slices.ContainsFunc(i.graph.byWord[word], func(node *definitionNode) bool { return node.isDomainCheck }) {
+			direct |= i.byWord[word]
+		}
+	}
+	return direct
+}
+
+// checkHandlers returns the refusal of a statement that has the effects found, or nil.
+func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
+	switch {
+	case found&catchesErrors == 0:
+		return nil
+	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:
+		return errUnavailableObject
+	case found&needsSuperuser != 0 && (s.login.canBecomeSuperuser || found&runsAsSuperuser != 0):
+		return errNeedsSuperuser
+	case found&lowersMessageLevel != 0 && s.canConversionFail(): // The conversion of a traced record could fail.
+		return errAlteredTrace
+	}
+	return nil
+}
+
+// findHiddenError takes further objects and command words of the traced statement, and returns its refusal or nil.
+func (s *session) findHiddenError(objectOIDs map[uint32]bool, commandWords []statement.TokenHash) *pgwire.Error {
+	r, index := &s.reports, s.definitionIndex
+	var called statementEffects
+	for oid, isDefinition := range objectOIDs {
+		if called |= index.byCall[oid]; isDefinition {
+			r.reachedEffects |= index.byOwner[oid] &^ callsDeniedFunction // Its own trace tells a denied function from an overload.
+		}
+	}
+	for _, word := range commandWords {
+		r.reachedEffects |= index.byWord[word] & (needsSuperuser | altersTrace)
+	}
+	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && r.reachedEffects&changesSettings != 0 {
+		return errAlteredTrace
+	} else if called != 0 { // An earlier statement can have planned the cursor that runs the handler.
+		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser)
+	}
+	return s.checkHandlers(r.reachedEffects)
 }

@@ -38,13 +38,13 @@ func (s *session) encodeClientInfo() []byte {
 }
 
 func (s *session) getClientFilePath() string {
-	return filepath.Join(filepath.Dir(s.backend.socketPath), fmt.Sprint(clientFilePrefix, s.backend.processID))
+	return filepath.Join(filepath.Dir(s.login.store.SocketPath), fmt.Sprint(clientFilePrefix, s.backend.processID))
 }
 
 // writeClientFile only logs a failure, so that a full disk does not prevent logins.
 func (s *session) writeClientFile() {
 	s.server.staleClientFileRemoval.Do(func() {
-		stalePaths, _ := filepath.Glob(filepath.Join(filepath.Dir(s.backend.socketPath), clientFilePrefix+"*"))
+		stalePaths, _ := filepath.Glob(filepath.Join(filepath.Dir(s.login.store.SocketPath), clientFilePrefix+"*"))
 		for _, path := range stalePaths {
 			_ = os.Remove(path)
 		}

@@ -76,7 +76,7 @@ func TestComputedTransactionColumnIsRefused(t *testing.T) {
 	}
 }
 
-func TestComputedNamesThatEscapeTheChecks(t *testing.T) {
+func TestQuietFunctionSendsNoUncheckedRow(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(runQuerySQL + `CREATE FUNCTION run_quietly(prefix text, suffix text) RETURNS text SET client_min_messages = error RETURN run_query(prefix, suffix);
@@ -91,8 +91,8 @@ func TestComputedNamesThatEscapeTheChecks(t *testing.T) {
 		}
 		return nil
 	}
-	testsupport.ExpectKnownIssue(t, "A function that raises client_min_messages hides a computed xmin", "got the row",
-		checkNoRow("SELECT run_quietly('SELECT x', 'min FROM counter')"))
+	testsupport.RequireNoError(t, checkNoRow("SELECT run_quietly('SELECT x', 'min FROM counter')"))
+	testsupport.RequireNoError(t, checkNoRow("SELECT run_quietly('SELECT reset_', 'computed()'), repeat('x', 2000000)"))
 	testsupport.RequireNoError(t, checkNoRow("SELECT reset_computed(), repeat('x', 2000000)"))
 	testsupport.RequireNoError(t, checkNoRow("SELECT reset_by_call('trans' || 'action_isolation'), repeat('x', 2000000)"))
 }

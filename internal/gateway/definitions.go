@@ -18,7 +18,6 @@ import (
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
-	"slipstream/internal/snapshot"
 )
 
 // CatalogVersionQuery is the value of snapshot.Config.CatalogVersionQuery that the gateway needs.
@@ -57,14 +56,13 @@ const definitionsSQL = `(
 ) definition`
 
 // Texts are read as bytes, because they may have no equivalent in the connection's encoding.
-// A missing function has the OID 0.
 const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL +
-	" UNION ALL SELECT 0, '0', 0, convert_to(name, getdatabaseencoding()) FROM slipstream.list_missing_functions() name ORDER BY 1, 4"
+	" ORDER BY 1, 4"
 
 // pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
-// Any word of another procedural language can run SQL. Regular expressions are slow on a large tree, so they get only its parts that can match.
+// Any word of another procedural language can run SQL or catch an error. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
@@ -72,26 +70,27 @@ const describeDefinitionsSQL = `
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
 		(SELECT string_agg((SELECT 'information_schema.' || relname FROM pg_class WHERE oid = m[1]::oid AND relnamespace = to_regnamespace('information_schema')), ' ')
 		 FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m),
-		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
+		(SELECT string_agg(DISTINCT (SELECT proname FROM pg_proc WHERE oid = m[1]::oid AND proacl IS NOT NULL), ' ')
+		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m),
+		(SELECT '` + missingNameWord + `' FROM regexp_matches(source, '\mcollate\s+(?:pg_catalog\.)?"([a-z]{2,3}[_-][^"%]+)"', 'gi') m
+		 WHERE NOT EXISTS (SELECT FROM pg_collation WHERE collname = m[1]::name) LIMIT 1),
+		CASE WHEN prosecdef AND pronamespace <> 'slipstream'::regnamespace AND pg_has_role(proowner, 'slipstream_superusers', 'USAGE')
+			THEN '` + superuserWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
 		 FROM regexp_matches(excerpt, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
 		 WHERE excerpt ~ ':funcid 2078 '),
-		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
+		(SELECT 'exception when execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
-		prolang IS NOT NULL, catalog IN ('pg_rewrite'::regclass, 'pg_policy'::regclass), takes_row IS TRUE,
-		concat((SELECT oprname FROM pg_operator o WHERE o.oid = definition.oid AND catalog = o.tableoid)), proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
+		prolang IN (12, 14) IS TRUE, catalog = 'pg_constraint'::regclass, pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
 		ARRAY(SELECT convert_to(concat(proname, ' ', left(piece, 4096)), getdatabaseencoding())
 			FROM (SELECT DISTINCT m[1]::oid FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m) f(function_oid),
 				LATERAL (SELECT proname, string_to_array(tree, concat(':funcid ', function_oid, ' ')) FROM pg_proc
 					WHERE oid = function_oid AND (proname = 'pg_has_role' OR starts_with(proname, 'has_')) OFFSET 0) called(proname, pieces),
 				unnest(pieces[2:]) piece)
 	FROM ` + definitionsSQL + `
-	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace,
-		pronargs - pronargdefaults <= 1 AND (SELECT typcategory IN ('C', 'P') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
-		proacl IS NOT NULL AND slipstream.is_function_denied(p.oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL AS is_denied
-		FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
+	LEFT JOIN LATERAL (SELECT proconfig, prolang, pronamespace, prosecdef, proowner FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
 	LATERAL (SELECT CASE WHEN octet_length(tree) <= 65536 THEN tree ELSE (
 		SELECT string_agg(marker || substr(piece, 1, size), '|')
 		FROM (SELECT tree || '' OFFSET 0) detoasted(large_tree), (VALUES (':funcid ', 12), (':relid ', 12), (':varattno -', 2), (':vartype 28 ', 0),
@@ -101,14 +100,13 @@ const describeDefinitionsSQL = `
 	WHERE oid = ANY ($1)`
 
 // sourceEffects holds the words that have further effects in the source of a function.
-var sourceEffects = makeTraitIndex(map[statementEffects]string{
-	changesSettings:                     "set reset",
-	changesSettings | computesSQL:       "execute",
-	changesSettings | usesNotifications: "listen notify",
+var sourceEffects = makeEffectIndex(map[statementEffects]string{
+	changesSettings:               "set reset",
+	changesSettings | computesSQL: "execute",
 })
 
-// inlineCodeEffects replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
-var inlineCodeEffects = makeTraitIndex(map[statementEffects]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
+// inlineCodeEffects replaces sourcePatterns for a DO block, of which only the words are kept.
+var inlineCodeEffects = makeEffectIndex(map[statementEffects]string{catchesErrors: "exception"})
 
 var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
 
@@ -120,10 +118,10 @@ var (
 
 // sourcePatterns holds the effects that a single word of a function's source or SET clauses would give too often.
 var sourcePatterns = map[statementEffects]*regexp.Regexp{
-	hidesTrace:          regexp.MustCompile(`(?i)client_min_messages('\s*,|"?\s*=|"?\s+to\b)`),
-	hidesCalls:          regexp.MustCompile(`(?i)\bexception\s+(when\b|--|/\*)`),
-	namesIsolationLevel: regexp.MustCompile(`(?i)\breset\s+transaction\b`),
-	computesSQL | changesSettings | hasUnknownPlan: escapedNamePattern,
+	lowersMessageLevel:            regexp.MustCompile(`(?i)client_min_messages\W+(to\W+)?(debug|log)`),
+	catchesErrors:                 regexp.MustCompile(`(?i)\bexception\s*(when\b|--|/\*)`),
+	namesIsolationLevel:           regexp.MustCompile(`(?i)\breset\s+transaction\b`),
+	computesSQL | changesSettings: escapedNamePattern,
 }
 
 // definitionVersion identifies one version of a row of definitionsSQL.
@@ -137,27 +135,17 @@ type definitionBody struct {
 	effects        statementEffects
 	words          []statement.TokenHash
 	referencedOIDs []uint32
-	// isRelation is set for a view or a policy.
-	isFunction, isRelation bool
-	// takesRow is set for a function that can be called with a row as its only argument.
-	takesRow bool
-	// operatorName is empty for other definitions.
-	operatorName string
+	// hasUntracedCalls is set for an aggregate, and for an SQL function, which the planner may inline without a query tree.
+	hasUntracedCalls, isDomainCheck bool
+	// isOwn is set for a function of schema slipstream.
+	isOwn bool
 	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
 	setsOnlySession bool
-	// clauseRequirement is from the SET clauses of a function, and assignedRequirement from its code.
-	clauseRequirement, assignedRequirement snapshot.FreshnessRequirement
-	// isRequirementTraceable is set if only calls of set_config assign assignedRequirement.
-	isRequirementTraceable bool
-	// erasingEffects holds those that can erase one of its SET commands.
-	erasingEffects statementEffects
-	// commandRequirement is from its constant SET commands, if assignedRequirement is not noRequirement.
-	commandRequirement snapshot.FreshnessRequirement
 }
 
-// inspectSource derives the effects and demands of a user's definition.
+// inspectSource derives the effects of a user's definition.
 func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	commands := statement.FindPossibleCommands(b.words)
 	if isOtherLanguage := strings.HasSuffix(source, " execute"); commands != 0 && !isOtherLanguage { // See describeDefinitionsSQL.
@@ -165,31 +153,23 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	}
 	b.effects |= sourceEffects.getEffects(b.words) | getCommandEffects(commands)
 	b.readsNoRelation = codePattern.MatchString(source) && !relationUsePattern.MatchString(source)
-	b.clauseRequirement, b.assignedRequirement = parseClauseRequirement(clauses), findAssignedRequirement(source)
-	b.isRequirementTraceable = b.assignedRequirement != noRequirement && findAssignedRequirement(requirementCallPattern.ReplaceAllString(source, "slipstream ")) == noRequirement
-	if b.assignedRequirement != noRequirement {
-		b.commandRequirement = findCommandRequirement(source)
-	}
-	var restoring statementEffects
-	b.erasingEffects, restoring = findRestorations(source, clauses)
-	b.effects |= restoring
 	if b.words = append(b.words, statement.ListPrivilegeTokens(source, b.words)...); informationSchemaPattern.MatchString(source) {
 		b.addPrivilegeTokens(informationSchemaCalls)
 	}
 	if typeViewPattern.MatchString(source) {
 		b.addPrivilegeTokens("has_type_privilege(oid, name)")
 	}
-	b.setsOnlySession = b.clauseRequirement == noRequirement && statement.SetsOnlySession(source)
+	b.setsOnlySession = statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
-	for trait, pattern := range sourcePatterns {
+	for effect, pattern := range sourcePatterns {
 		if pattern.MatchString(text) {
-			b.effects |= trait
+			b.effects |= effect
 		}
 	}
 }
 
 type revisionedIndex struct {
-	*traitIndex
+	*effectIndex
 	catalogRevision uint64
 }
 
@@ -198,10 +178,13 @@ type definitionCache struct {
 	catalog *catalog
 	current atomic.Pointer[revisionedIndex]
 	// lock guards the other fields. conn is the connection that read bodies, and versions lists the definitions of current.
-	lock     *semaphore.Weighted
-	conn     *pgx.Conn
-	versions []definitionVersion
-	bodies   map[definitionVersion]definitionBody
+	lock        *semaphore.Weighted
+	conn        *pgx.Conn
+	versions    []definitionVersion
+	unavailable []unavailableObject
+	// checksSuperuser caches importsSuperuserCheck.
+	checksSuperuser map[string]bool
+	bodies          map[definitionVersion]definitionBody
 	// batchTimeout doubles whenever a batch exceeds it, so that definitions of any size are loaded.
 	batchTimeout time.Duration
 }
@@ -211,15 +194,15 @@ func newDefinitionCache(source *catalog) *definitionCache {
 }
 
 // getIndex returns nil unless the definitions of catalogRevision are loaded.
-func (c *definitionCache) getIndex(catalogRevision uint64) *traitIndex {
+func (c *definitionCache) getIndex(catalogRevision uint64) *effectIndex {
 	if current := c.current.Load(); current != nil && current.catalogRevision >= catalogRevision {
-		return current.traitIndex
+		return current.effectIndex
 	}
 	return nil
 }
 
 // loadIndex reads the definitions that have changed. After an error or the end of ctx, the next call continues.
-func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64) (*traitIndex, error) {
+func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64) (*effectIndex, error) {
 	if !c.lock.TryAcquire(1) && c.lock.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -227,14 +210,11 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 	if index := c.getIndex(catalogRevision); index != nil {
 		return index, nil
 	}
-	versions, err := c.listVersions()
+	versions, unavailable, err := c.listVersions()
 	if err != nil {
 		return nil, describeLoadFailure(err)
 	}
 	missing := slices.DeleteFunc(slices.Clone(versions), func(version definitionVersion) bool {
-		if version.OID == 0 {
-			c.bodies[version] = definitionBody{effects: callsMissingFunction, isFunction: true, clauseRequirement: noRequirement, assignedRequirement: noRequirement}
-		}
 		_, isLoaded := c.bodies[version]
 		return isLoaded
 	})
@@ -251,16 +231,16 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 		}
 	}
 	index := c.getIndex(0)
-	if c.versions == nil || !slices.Equal(versions, c.versions) {
+	if c.versions == nil || !slices.Equal(versions, c.versions) || !slices.Equal(unavailable, c.unavailable) {
 		bodies := make(map[definitionVersion]definitionBody, len(versions))
 		for _, version := range versions {
 			if body, isLoaded := c.bodies[version]; isLoaded {
 				bodies[version] = body
 			}
 		}
-		index, c.bodies = buildTraitIndex(bodies), bodies
+		index, c.bodies = buildEffectIndex(bodies, unavailable), bodies
 	}
-	c.versions, c.batchTimeout = versions, catalogTimeout
+	c.versions, c.unavailable, c.batchTimeout = versions, unavailable, catalogTimeout
 	c.current.Store(&revisionedIndex{index, catalogRevision})
 	return index, nil
 }
@@ -270,10 +250,13 @@ func describeLoadFailure(err error) *pgwire.Error {
 		Hint: "Retry the transaction, here or on another replica."}
 }
 
-func (c *definitionCache) listVersions() (versions []definitionVersion, err error) {
+func (c *definitionCache) listVersions() (versions []definitionVersion, unavailable []unavailableObject, err error) {
 	err = c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error {
 		if c.conn != conn { // A new seed can repeat OIDs and transaction IDs.
-			c.conn, c.versions, c.bodies = conn, nil, map[definitionVersion]definitionBody{}
+			c.conn, c.versions, c.bodies, c.checksSuperuser = conn, nil, map[definitionVersion]definitionBody{}, map[string]bool{}
+		}
+		if unavailable, err = c.listUnavailableObjects(ctx, conn); err != nil {
+			return err
 		}
 		rows, _ := conn.Query(ctx, listDefinitionsSQL) // CollectRows returns the error.
 		versions, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (version definitionVersion, err error) {
@@ -284,7 +267,7 @@ func (c *definitionCache) listVersions() (versions []definitionVersion, err erro
 		})
 		return err
 	})
-	return versions, err
+	return versions, unavailable, err
 }
 
 func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versions []definitionVersion) error {
@@ -296,25 +279,25 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		missing[version.OID] = version
 	}
 	var oid uint32
-	var isMutable, isFunction, isRelation, takesRow, isParallelSafe, isOwn bool
+	var isMutable, hasUntracedCalls, isDomainCheck, isOwn bool
 	var source []byte
-	var operatorName string
 	var referencedOIDs []uint32
 	var clauses, privilegeCalls [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isRelation, &takesRow, &operatorName, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &hasUntracedCalls, &isDomainCheck, &isOwn, &privilegeCalls}, func() error {
 		words := statement.AppendNameTokens(statement.AppendWords(nil, source), string(source))
-		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), isRelation: isRelation, takesRow: takesRow, operatorName: operatorName}
-		if body.isFunction, body.clauseRequirement, body.assignedRequirement = isFunction, noRequirement, noRequirement; isOwn {
+		for _, clause := range clauses {
+			name, _, _ := bytes.Cut(clause, []byte("="))
+			words = statement.AppendWords(words, name)
+		}
+		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs)}
+		if body.hasUntracedCalls, body.isDomainCheck, body.isOwn = hasUntracedCalls, isDomainCheck, isOwn; isOwn {
 			body.effects = sourceEffects.getEffects(body.words) & changesSettings
 		} else {
 			body.inspectSource(string(source), clauses)
 			for _, call := range privilegeCalls {
 				body.addPrivilegeTokens(deparsePrivilegeCall(string(call)))
 			}
-		}
-		if isParallelSafe && body.clauseRequirement != noRequirement {
-			body.effects |= hidesCalls
 		}
 		if isMutable {
 			body.effects |= dependsOnTransaction
@@ -325,62 +308,44 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 	return err
 }
 
-// addCallEffects gives found to the marks of the texts that can run the definition name, and reports whether all such texts have one.
-func (i *traitIndex) addCallEffects(name string, body definitionBody, found statementEffects) (hasToken bool) {
-	addToken := func(syntheticToken statement.TokenHash, isEncoded bool) bool {
-		if syntheticToken != implicitWord {
-			i.byWord[syntheticToken] |= found
-		}
-		if isEncoded {
-			i.encoded |= found
-		}
-		return syntheticToken != implicitWord
+// buildEffectIndex gives each name the effects of everything that its definitions can reach.
+func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable []unavailableObject) *effectIndex {
+	index := &effectIndex{
+		byWord: maps.Clone(builtinEffects.byWord), graph: buildDefinitionGraph(bodies),
+		byOwner: map[uint32]statementEffects{}, byCall: map[uint32]statementEffects{},
 	}
-	switch symbolToken, isOperator := statement.GetSymbolToken(body.operatorName); {
-	case isOperator:
-		return addToken(symbolToken, false)
-	case body.isFunction:
-		if body.takesRow {
-			addToken(statement.GetFieldToken(name))
-		}
-		return addToken(statement.GetCallToken(name))
-	case body.isRelation:
-		return addToken(statement.GetRelationToken(name))
-	}
-	return addToken(getNameWord(name), false)
-}
-
-// buildTraitIndex gives each name the effects of everything that its definitions can reach.
-func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
-	index := &traitIndex{byWord: maps.Clone(builtinEffects.byWord), graph: buildDefinitionGraph(bodies)}
-	byOwner, requirementsByVersion := map[uint32]statementEffects{}, index.addRequirements(bodies)
-	var global statementEffects
+	index.addUnavailableObjects(unavailable)
+	byOwner, global := index.byOwner, index.global
+	index.global = 0
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for version, body := range bodies {
 			found := index.getEffects(body.words)
-			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithTrait(body.words, readsUnreplicatedData) {
+			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithEffect(body.words, readsUnreplicatedData) {
 				found &^= readsUnreplicatedData
 			}
-			if found |= byOwner[version.OwnerOID] | body.effects | requirementsByVersion[version]; found&computesSQL != 0 {
-				found |= index.getRelationEffects(body.words)
+			if body.isOwn {
+				found &^= handlerEffects | namesRequirement
 			}
+			found |= byOwner[version.OwnerOID] | body.effects
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
 			}
-			isChanged = isChanged || found != byOwner[version.OwnerOID]
-			byOwner[version.OwnerOID] = found
 			word := getNameWord(version.Name)
-			if word == implicitWord {
-				global |= found &^ callEffects
+			isChanged = isChanged || found != byOwner[version.OwnerOID] || word != implicitWord && found&^index.byWord[word] != 0
+			if byOwner[version.OwnerOID] = found; word == implicitWord {
+				global |= found
 			} else {
-				index.byWord[word] |= found &^ callEffects
+				index.byWord[word] |= found
 			}
-			if hasToken := index.addCallEffects(version.Name, body, found&callEffects); !hasToken && found&hidesCalls != 0 && found&calledRequirements != 0 {
-				global |= found &^ hidesTrace
+			if body.isDomainCheck { // A query needs no word to use a domain inside another type.
+				global |= found & changesSettings
+			}
+			if body.hasUntracedCalls && found&callsDeniedFunction != 0 {
+				index.byCall[version.OID] |= callsDeniedFunction
 			}
 		}
 	}
-	index.global, index.byOwner = global, byOwner
+	index.global = global
 	return index
 }

@@ -24,8 +24,9 @@ func TestDefinitionsAreLoadedInBatchesAndAsBytes(t *testing.T) {
 	conn, err := pgx.Connect(t.Context(), store.DSN("legacy"))
 	testsupport.RequireNoError(t, err)
 	pgtest.Exec(t, conn, fmt.Sprintf(`CREATE SCHEMA slipstream; CREATE TABLE slipstream.table_state (store_oid oid, is_leaf boolean, state text);
-		CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
-		CREATE FUNCTION slipstream.list_missing_functions() RETURNS name RETURN 'missing';
+		CREATE ROLE slipstream_superusers;
+		CREATE FUNCTION slipstream.list_unavailable_objects(OUT kind text, OUT function_oid oid, OUT name text, OUT library text)
+			LANGUAGE sql AS $$SELECT 'missing', 0::oid, 'absent', ''$$;
 		DO $$ BEGIN FOR number IN 1..%d LOOP
 			EXECUTE format('CREATE FUNCTION fee_%%s%%s() RETURNS text LANGUAGE sql SET app.label = %%2$L AS $f$SELECT ''xmin %%2$s''$f$', number, chr(252));
 		END LOOP; END $$`, 2*definitionBatchSize+1))
@@ -63,7 +64,7 @@ func TestDefinitionsAreLoadedAfterTimeouts(t *testing.T) {
 		_, err := cache.loadIndex(t.Context(), 1)
 		return err == nil
 	})
-	const expected = readsUnreplicatedData | changesSettings | namesMinLSN | readsReplicaState
+	const expected = readsUnreplicatedData | changesSettings | namesRequirement | readsReplicaState
 	if found := cache.getIndex(1).getEffects(statement.AppendWords(nil, "large")); found&expected != expected {
 		t.Errorf("the large view has the traits %b, expected at least %b", found, expected)
 	}

@@ -2,20 +2,22 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
 	"slipstream/internal/gateway/statement"
 )
 
 // statementEffects is the set of things that a statement may do, by itself or through the definitions that it names.
 // They are derived from its words. An effect that the statement does not really have costs only time.
-type statementEffects uint64
+type statementEffects uint32
 
 const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
 	dependsOnTransaction statementEffects = 1 << iota
 	changesSettings
-	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that Scanner refuses.
+	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that plantrace refuses.
 	readsUnreplicatedData
 	// readsReplicaState is set if it may call a function that needs queueReplicaState.
 	readsReplicaState
@@ -30,56 +32,48 @@ const (
 	runsCommandDirectly
 	// computesSQL is set if it may run SQL whose words are unknown.
 	computesSQL
-	// hasUnknownPlan is set if the store may have cached a plan that the trace has to show.
-	hasUnknownPlan
-	// usesNotifications is set if it may run LISTEN or NOTIFY.
-	usesNotifications
 	namesIsolationLevel
-	namesMinLSN
-	// hidesTrace is set if it may set client_min_messages.
-	hidesTrace
-	// hidesCalls is set if the store may not count a call: in a parallel worker, or if a handler catches its error.
-	hidesCalls
+	// namesRequirement is set if it has the name of a freshness requirement's setting.
+	namesRequirement
 	// needsCustomPlan is set if it may read a table with an unreadable partition, whose guard every generic plan would evaluate.
 	needsCustomPlan
-	// callsDeniedFunction is set if it may call a function with deniedFunctionWord, and callsMissingFunction for one of slipstream.list_missing_functions.
-	callsDeniedFunction
-	callsMissingFunction
-	// restoresStaleness and restoresMinLSN are set if it may give that setting its earlier value again, and so erase a SET command.
-	restoresStaleness
-	restoresMinLSN
-	// firstNamedRequirement and the next bits each stand for one element of traitIndex.demands that its words can reach.
-	firstNamedRequirement
-	// firstCalledRequirement is the same for paths on which a parenthesis follows the name of each function.
-	firstCalledRequirement = firstNamedRequirement << maxRequirementCount
+	// needsTrace is set by findEffects for the queries that need queueTrace.
+	needsTrace
 
-	calledRequirements = (1<<maxRequirementCount - 1) * firstCalledRequirement
-	requirementEffects = (1<<maxRequirementCount-1)*firstNamedRequirement | calledRequirements | hidesCalls
-	// callEffects can cause a refusal, so a function's name has them only before a parenthesis.
-	callEffects = calledRequirements | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction | restoresStaleness | restoresMinLSN
+	// catchesErrors is set if it may run an exception handler.
+	catchesErrors
+	// usesMissingName, callsDeniedFunction and needsSuperuser stand for the kinds of unavailableObject.
+	usesMissingName
+	callsDeniedFunction
+	needsSuperuser
+	// runsAsSuperuser is set if it may call a SECURITY DEFINER function of a superuser of the primary.
+	runsAsSuperuser
+	// altersTrace is set if it names a parameter of traceDefaults, and lowersMessageLevel if a function sends the trace to the client.
+	altersTrace
+	lowersMessageLevel
+
+	// handlerEffects matter only through checkHandlers and the trace.
+	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | runsAsSuperuser | altersTrace | lowersMessageLevel
 )
 
-// maxRequirementCount fits into effects. Further demands are merged into the last.
-const maxRequirementCount = 21
-
-// traitIndex holds the effects that a word gives a statement.
-type traitIndex struct {
+// effectIndex holds the effects that a word gives a statement.
+type effectIndex struct {
 	byWord  map[statement.TokenHash]statementEffects
 	byOwner map[uint32]statementEffects
 	// global holds the effects of operators, casts and other definitions that a statement can use without a word.
 	global statementEffects
-	// encoded holds the callEffects of the names whose mark depends on the text's encoding.
-	encoded      statementEffects
-	requirements []definitionRequirement
-	graph        definitionGraph
+	// byCall holds the errors that a call of a function can raise without a further query tree.
+	byCall         map[uint32]statementEffects
+	hasMissingName bool
+	graph          definitionGraph
 }
 
-var builtinEffects = makeTraitIndex(map[statementEffects]string{
+var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	// A cast to a date or time type can evaluate 'now'.
 	dependsOnTransaction: `now today tomorrow yesterday transaction_timestamp age current_timestamp current_time current_date
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
 	changesSettings:       "set_config",
-	namesMinLSN:           "min_lsn",
+	namesRequirement:      "max_staleness min_lsn",
 	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata repeatable",
 	readsStoreXIDs:        "xmin xmax relfrozenxid datfrozenxid relminmxid datminmxid backend_xid backend_xmin catalog_xmin transactionid",
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
@@ -94,20 +88,22 @@ var builtinEffects = makeTraitIndex(map[statementEffects]string{
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
-	callsDeniedFunction: deniedFunctionWord,
+	usesMissingName:     missingNameWord,
+	runsAsSuperuser:     superuserWord,
+	altersTrace:         strings.Join(slices.Collect(maps.Keys(traceDefaults)), " "),
 })
 
-func makeTraitIndex(wordLists map[statementEffects]string) *traitIndex {
-	index := &traitIndex{byWord: map[statement.TokenHash]statementEffects{}}
-	for trait, wordList := range wordLists {
+func makeEffectIndex(wordLists map[statementEffects]string) *effectIndex {
+	index := &effectIndex{byWord: map[statement.TokenHash]statementEffects{}}
+	for effect, wordList := range wordLists {
 		for _, word := range statement.AppendWords(nil, wordList) {
-			index.byWord[word] |= trait
+			index.byWord[word] |= effect
 		}
 	}
 	return index
 }
 
-func (i *traitIndex) getEffects(words []statement.TokenHash) statementEffects {
+func (i *effectIndex) getEffects(words []statement.TokenHash) statementEffects {
 	found := i.global
 	for _, word := range words {
 		found |= i.byWord[word]
@@ -115,24 +111,16 @@ func (i *traitIndex) getEffects(words []statement.TokenHash) statementEffects {
 	return found
 }
 
-// getRelationEffects returns the callEffects of the relations that computed SQL can read by one of words.
-func (i *traitIndex) getRelationEffects(words []statement.TokenHash) (found statementEffects) {
-	for _, word := range words {
-		found |= i.byWord[word.ToRelation()]
-	}
-	return found
-}
-
-// hasDefinitionWithTrait reports whether words get effect from a definition, and not only as built-in names.
-func (i *traitIndex) hasDefinitionWithTrait(words []statement.TokenHash, trait statementEffects) bool {
-	return i.global&trait != 0 ||
-		slices.ContainsFunc(words, func(word statement.TokenHash) bool { return i.byWord[word]&trait != 0 && i.graph.byWord[word] != nil })
+// hasDefinitionWithEffect reports whether words get effect from a definition, and not only as built-in names.
+func (i *effectIndex) hasDefinitionWithEffect(words []statement.TokenHash, effect statementEffects) bool {
+	return i.global&effect != 0 ||
+		slices.ContainsFunc(words, func(word statement.TokenHash) bool { return i.byWord[word]&effect != 0 && i.graph.byWord[word] != nil })
 }
 
 func getCommandEffects(commands statement.CodeCommands) (found statementEffects) {
-	for command, trait := range commandEffects {
+	for command, effect := range commandEffects {
 		if commands&command != 0 {
-			found |= trait
+			found |= effect
 		}
 	}
 	return found
@@ -142,7 +130,6 @@ var commandEffects = map[statement.CodeCommands]statementEffects{
 	statement.PreparesStatement: preparesStatement | changesSettings,
 	statement.MovesCursor:       movesCursor,
 	statement.RunsDirectly:      runsCommandDirectly,
-	statement.ExecutesStatement: hasUnknownPlan,
 }
 
 // loadDefinitionIndex updates s.definitionIndex. After a schema change it waits for the new definitions.
@@ -168,47 +155,25 @@ func (s *session) findEffects(query *statement.Statement) statementEffects {
 		return 0
 	}
 	found := s.definitionIndex.getEffects(query.Words)
-	if encoded := s.definitionIndex.encoded; encoded != 0 && slices.Contains(query.Words, statement.NonASCIIToken) && s.hasOtherEncoding() {
-		found |= encoded
-	}
 	if query.HidesNames {
-		found |= computesSQL | changesSettings | hasUnknownPlan
+		found |= computesSQL | changesSettings
 	}
 	if query.Command == statement.CommandDo || found&computesSQL != 0 {
 		found |= sourceEffects.getEffects(query.Words) | getCommandEffects(query.CodeCommands)
 	}
-	if found&computesSQL != 0 {
-		found |= s.definitionIndex.getRelationEffects(query.Words)
-	}
 	if query.Command == statement.CommandDo {
-		found |= restoringEffects.getEffects(query.Words)
-	}
-	if query.Command == statement.CommandDo || len(query.Assignments) > 0 {
 		found |= inlineCodeEffects.getEffects(query.Words)
 	}
-	if found&computesSQL == 0 {
-		found = s.definitionIndex.refineStaticEffects(query, found)
-	}
-	if found&hidesCalls != 0 && found&callsDeniedFunction != 0 {
-		found |= hasUnknownPlan // The trace tells it from its overloads.
+	if found&(computesSQL|runsCommandDirectly) == 0 {
+		found &^= preparesStatement | movesCursor
 	}
 	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
 		found |= current.effects // Any earlier query may have opened the cursor.
 	} else if found&movesCursor != 0 && current.hasTransactionSnapshot() {
-		found |= current.effects & (requirementEffects | changesSettings)
+		found |= current.effects & (handlerEffects | namesRequirement | changesSettings)
 	}
-	return found
-}
-
-// refineStaticEffects adjusts the effects found of a query that computes no SQL.
-func (i *traitIndex) refineStaticEffects(query *statement.Statement, found statementEffects) statementEffects {
-	if found &^= hasUnknownPlan; found&runsCommandDirectly == 0 {
-		found &^= preparesStatement | movesCursor
-	}
-	// The store reports the query's own tree before any function runs, except that EXECUTE first evaluates its arguments.
-	if found&readsUnreplicatedData != 0 && query.Command != statement.CommandDo && query.Command != statement.CommandExecute &&
-		!i.hasDefinitionWithTrait(query.Words, readsUnreplicatedData) {
-		found &^= hidesTrace
+	if found&(readsUnreplicatedData|computesSQL) != 0 || s.checkHandlers(found) != nil {
+		found |= needsTrace
 	}
 	return found
 }
@@ -223,10 +188,6 @@ func (s *session) prepareForEffects(found statementEffects) {
 	current := s.block.Load()
 	added := found &^ current.preparedEffects
 	current.preparedEffects |= found
-	if found&hidesCalls != 0 && found&callsMissingFunction != 0 { // A failed lookup leaves no trace.
-		s.fail(errUnavailableFunction)
-		return
-	}
 	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}
@@ -236,7 +197,9 @@ func (s *session) prepareForEffects(found statementEffects) {
 	if added&needsCustomPlan != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL plan_cache_mode = force_custom_plan"}, responseDiscard)
 	}
-	if added&tracedEffects != 0 {
-		s.queuePlanTracing(found)
+	if added&needsTrace != 0 {
+		s.queueTrace(found)
+	} else if added&changesSettings != 0 && slices.ContainsFunc(s.backend.requests, request.isClientExecution) {
+		s.queueMark(endTraceSQL, 0, 0)
 	}
 }

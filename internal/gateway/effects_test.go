@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -103,12 +101,12 @@ func TestRequirementInsideTheReadingStatementIsMet(t *testing.T) {
 	r := startReplica(t)
 	r.exec(`SET ROLE reader;
 		CREATE FUNCTION read_next() RETURNS int LANGUAGE plpgsql AS $$
-			BEGIN EXECUTE format('SET LOCAL slipstream.min_lsn = %L', current_setting('app.lsn')); RETURN (TABLE counter); END $$;
+			BEGIN PERFORM set_config('slipstream.min_lsn', current_setting('app.lsn'), true); RETURN (TABLE counter); END $$;
 		CREATE VIEW next_counter AS SELECT value FROM set_config('slipstream.min_lsn', current_setting('app.lsn'), true), counter;
 		CREATE VIEW indirect_counter AS SELECT read_next();
 		RESET ROLE;
-		CREATE FUNCTION read_latest() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'TABLE counter';
-		CREATE FUNCTION read_recent() RETURNS int LANGUAGE sql SET slipstream.max_staleness = '1h' AS 'TABLE counter';
+		CREATE FUNCTION read_latest() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); TABLE counter $$;
+		CREATE FUNCTION read_recent() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '1h', true); TABLE counter $$;
 		CREATE VIEW latest_counter AS SELECT read_latest();
 		GRANT SELECT ON latest_counter TO reader`)
 	r.publish()
@@ -140,8 +138,8 @@ func TestRequirementInsideTheReadingStatementIsMet(t *testing.T) {
 	value := fmt.Sprint(r.position.Load())
 	client.expect("SET app.lsn = '1/0'; SET slipstream.wait_timeout = 0; BEGIN; SELECT", "T")
 	client.send(&pgproto3.Query{String: direct})
-	if actual := client.receive(true); !strings.HasSuffix(actual, value+" !72000 E") {
-		t.Errorf("second statement of a transaction: got %q, expected an error in place of its completion", actual)
+	if actual := client.receive(true); actual != "!72000 E" {
+		t.Errorf("second statement of a transaction: got %q, expected only an error", actual)
 	}
 	client.expect("ROLLBACK; SET slipstream.wait_timeout = '1min'; SET slipstream.max_staleness = off; SELECT read_latest()", value+" I")
 	r.isPartitioned.Store(true)
@@ -185,20 +183,6 @@ func TestTransactionColumnsOfUserTablesAreRefused(t *testing.T) {
 	client.expect("SELECT min(value) AS xmin FROM counter ORDER BY xmin", "1 I")
 	client.expect("SELECT age(xmin) > 0 FROM pg_class WHERE relname = 'counter'", "t I")
 	client.expect("SHOW debug_print_plan; SHOW client_min_messages", "off notice I")
-}
-
-func FuzzPlanScannerIgnoresPieceBoundaries(f *testing.F) {
-	f.Add([]byte("{RTE :relid 16390 :requiredPerms 2 :selectedCols\n(b 5 8) :insertedCols (b)}"), uint(9))
-	f.Fuzz(func(t *testing.T, plan []byte, splitIndex uint) {
-		var whole, split plantrace.Scanner
-		whole.Scan(plan)
-		splitIndex %= uint(len(plan) + 1)
-		split.Scan(plan[:splitIndex])
-		split.Scan(plan[splitIndex:])
-		if whole.Refusal != split.Refusal {
-			t.Errorf("the result changes with a split at index %d", splitIndex)
-		}
-	})
 }
 
 func readCounterMetric(t *testing.T, counter prometheus.Counter) float64 {

@@ -41,7 +41,7 @@ const storeSQL = `
 	CREATE FUNCTION slipstream.has_large_objects() RETURNS boolean RETURN false;
 	CREATE FUNCTION slipstream.get_store_snapshot() RETURNS pg_snapshot LANGUAGE internal STABLE AS 'pg_current_snapshot';
 	CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
-	CREATE TABLE slipstream.object (class text, definition jsonb, error text);
+	CREATE TABLE slipstream.object (class text, definition jsonb, error text, store_oid oid);
 	CREATE TABLE slipstream.member_placeholder (class text, oid oid, store_oid oid);
 	CREATE ROLE slipstream_superusers;
 	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
@@ -92,6 +92,7 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 		}
 		return StoreAddress{SocketPath: r.store.SocketPath(), Database: pgtest.Database, Superuser: "postgres"}, nil
 	}}
+	config.StoreLog = r.store.Log()
 	config.ParallelWorkers = &postgres.ParallelWorkerFinder{Server: r.store.Server}
 	for _, change := range configure {
 		change(&config)

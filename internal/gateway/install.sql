@@ -49,97 +49,107 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.get_role_oid(role_name name) RETURNS oid
 LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN pg_catalog.quote_ident(role_name)::pg_catalog.regrole; END';
 
+-- Whether a SET command has assigned one of the public names. See set_commands.go.
+CREATE OR REPLACE FUNCTION slipstream.has_run_set_command() RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce(slipstream.current_setting('slipstream.max_staleness', true), slipstream.current_setting('slipstream.min_lsn', true),
+        slipstream.current_setting('slipstream.wait_timeout', true), slipstream.current_setting('slipstream.confirm_min_lsn', true)) IS NOT NULL;
+END $$;
+
+DROP FUNCTION IF EXISTS slipstream.describe_transaction(text[]), slipstream.trace_plans(), slipstream.print_plans(),
+    slipstream.read_call_counters(oid[]), slipstream.list_unconvertible_names(), slipstream.is_convertible(text), slipstream.list_missing_functions();
+
 -- The state that the gateway verifies. It does not depend on the client's privileges on built-in objects.
-CREATE OR REPLACE FUNCTION slipstream.describe_transaction(VARIADIC setting_names text[], OUT transaction_id text, OUT read_only text,
-    OUT isolation text, OUT setting_1 text, OUT setting_2 text, OUT setting_3 text, OUT setting_4 text, OUT held_cursors text)
+CREATE OR REPLACE FUNCTION slipstream.describe_transaction(OUT transaction_id text, OUT read_only text, OUT isolation text, OUT held_cursors text,
+    OUT has_run_set_command boolean, OUT max_staleness text, OUT min_lsn text, OUT wait_timeout text, OUT confirm_min_lsn text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     transaction_id := pg_current_xact_id_if_assigned();
     read_only := slipstream.current_setting('transaction_read_only', false);
     isolation := slipstream.current_setting('transaction_isolation', false);
-    setting_1 := slipstream.current_setting(setting_names[1], false);
-    setting_2 := slipstream.current_setting(setting_names[2], false);
-    setting_3 := slipstream.current_setting(setting_names[3], false);
-    setting_4 := slipstream.current_setting(setting_names[4], false);
     held_cursors := slipstream.list_held_cursors(NULL);
+    has_run_set_command := slipstream.has_run_set_command();
+    max_staleness := slipstream.current_setting('slipstream_session.max_staleness', false);
+    min_lsn := slipstream.current_setting('slipstream_session.min_lsn', false);
+    wait_timeout := slipstream.current_setting('slipstream_session.wait_timeout', false);
+    confirm_min_lsn := slipstream.current_setting('slipstream_session.confirm_min_lsn', false);
+    IF slipstream.current_setting('debug_print_rewritten', false) = 'on' THEN -- after RESET ALL
+        PERFORM slipstream.end_trace();
+    END IF;
 END $$;
 
--- Until slipstream.end_trace, makes the backend send the gateway each new query tree, and each LISTEN and NOTIFY.
--- It keeps them out of the store's log. Plans are omitted, because they contain the values of parameters.
-CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- The reports are those that plantrace/collector.go reads. The SET clause keeps them from the client, whose encoding could reject their context.
+CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
-    IF current_setting('trace_notify') = 'off' OR slipstream.current_setting('client_min_messages', false) <> 'debug1' THEN
-        PERFORM set_config('slipstream_gateway.client_min_messages', slipstream.current_setting('client_min_messages', false), true);
+    RAISE LOG 'slipstream report: mark';
+    SET debug_print_rewritten = off;
+    SET debug_print_plan = off;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.report_trace(has_plans boolean, has_large_objects boolean) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = error AS 'BEGIN RAISE LOG ''slipstream report: trace % %'', has_plans, has_large_objects; END';
+
+-- Until slipstream.end_trace, makes the backend log each new query tree. Plans are optional, because they contain the values of parameters.
+-- is_lossy means that the client's encoding lacks characters of the database's, so that a copy of a tree for the client could raise an error.
+CREATE OR REPLACE FUNCTION slipstream.begin_trace(has_plans boolean, is_lossy boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    has_large_objects boolean := slipstream.has_large_objects();
+BEGIN
+    PERFORM slipstream.end_trace();
+    IF is_lossy AND slipstream.current_setting('client_min_messages', false) ~ '^(debug|log)' THEN
+        SET LOCAL client_min_messages = notice;
     END IF;
-    SET LOCAL log_min_messages = fatal;
-    SET LOCAL client_min_messages = debug1;
-    RAISE LOG ' :primaryHasLargeObjects % :hiddenSeverityCount % :end ', slipstream.has_large_objects()::int,
-        coalesce(array_position('{log,notice,warning,error}'::text[], current_setting('slipstream_gateway.client_min_messages', true)), 0);
-    SET LOCAL trace_notify = on;
+    IF has_plans THEN
+        SET LOCAL debug_print_plan = on;
+    END IF;
     SET LOCAL debug_pretty_print = off;
     SET LOCAL debug_print_rewritten = on;
+    PERFORM slipstream.report_trace(has_plans, has_large_objects);
 END $$;
 
--- Adds the plans to the trace.
-CREATE OR REPLACE FUNCTION slipstream.print_plans() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL debug_print_plan = on; END';
-
-CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    SET LOCAL debug_print_rewritten = off;
-    SET LOCAL debug_print_plan = off;
-    SET LOCAL trace_notify = off;
-    SET LOCAL log_min_messages TO DEFAULT;
-    IF slipstream.current_setting('client_min_messages', false) = 'debug1' THEN
-        PERFORM set_config('client_min_messages', nullif(current_setting('slipstream_gateway.client_min_messages', true), ''), true);
-    END IF;
-END $$;
-
--- Returns a text that changes whenever one of the functions returns in this transaction. A function with a SET clause is never inlined.
--- The time covers a set-returning function that is not run to its end.
-CREATE OR REPLACE FUNCTION slipstream.read_call_counters(function_oids oid[]) RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    SET LOCAL track_functions = 'all';
-    RETURN (SELECT concat(sum(pg_stat_get_xact_function_calls(function_oid)), ' ', sum((1e6 * pg_stat_get_xact_function_total_time(function_oid))::bigint))
-        FROM unnest(function_oids) function_oid);
-END $$;
-
--- Returns client_min_messages without the effect of slipstream.trace_plans.
-CREATE OR REPLACE FUNCTION slipstream.get_message_level() RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN CASE WHEN slipstream.current_setting('trace_notify', false) OPERATOR(pg_catalog.=) 'on'
-        AND slipstream.current_setting('client_min_messages', false) OPERATOR(pg_catalog.=) 'debug1'
-    THEN slipstream.current_setting('slipstream_gateway.client_min_messages', true)
-    ELSE slipstream.current_setting('client_min_messages', false) END;
-
--- The planner reduces a call with a constant name to the built-in function or to a constant.
+-- The planner reduces a call with a constant name to the built-in function or to a constant. It always inlines the outer bodies, which use each argument once.
 -- A slipstream.max_staleness that nobody has stated ends with a space.
-CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+CREATE OR REPLACE FUNCTION slipstream.read_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
-    WHEN $1 OPERATOR(pg_catalog.=) 'client_min_messages' THEN slipstream.get_message_level()
-    WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, $2))
+    WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
+        THEN pg_catalog.rtrim(slipstream.current_setting('slipstream_session.' OPERATOR(pg_catalog.||) pg_catalog.substr($1, 12), $2))
     ELSE slipstream.current_setting($1, $2) END;
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN slipstream.read_setting($1, $2);
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
-    WHEN $1 OPERATOR(pg_catalog.=) 'client_min_messages' THEN slipstream.get_message_level()
-    WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, false))
-    ELSE slipstream.current_setting($1, false) END;
+RETURN slipstream.read_setting($1, false);
+DROP FUNCTION IF EXISTS slipstream.get_message_level();
 
--- Tells the gateway of an assignment that a later one or a caught error can erase. No setting suppresses the notice, and no conversion can fail.
-CREATE OR REPLACE FUNCTION slipstream.report_assignment(setting_name text, setting_value text) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_encoding = 'SQL_ASCII' AS $$
+-- Tells the gateway of an assignment that a later one or a caught error can erase, and returns the store's name of the parameter.
+CREATE OR REPLACE FUNCTION slipstream.announce_assignment(setting_name text, setting_value text) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+    is_own boolean := setting_name COLLATE "C" ~* '^slipstream[.]';
 BEGIN
     IF session_user <> 'slipstream_store' THEN
-        RAISE INFO USING ERRCODE = 'SS0A1', MESSAGE = left(setting_name, 128), DETAIL = coalesce(left(setting_value, 256), ''), HINT = num_nulls(setting_value);
+        RAISE LOG 'slipstream report: assignment % %=%', setting_value IS NULL, left(setting_name, 128),
+            CASE WHEN is_own THEN left(btrim(setting_value, E' \n'), 256) END;
     END IF;
-    RETURN true;
+    RETURN CASE WHEN is_own THEN 'slipstream_session.' || substr(setting_name, 12) ELSE setting_name END;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.assign_own_setting(setting_name text, setting_value text, is_local boolean) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    setting_name := slipstream.announce_assignment(setting_name, setting_value);
+    RETURN pg_catalog.set_config(setting_name, setting_value, is_local);
 END $$;
 
 -- The planner does not inline a recursive call, so the inner set_config is the built-in one, provided that its arguments are plain parameters.
--- It always inlines the outer body, which uses each argument once.
+-- It always inlines the outer body. The role and the search path are frequent, and of no interest to the gateway.
 CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURNS text LANGUAGE sql COST 1
-RETURN CASE WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '[.]|^transaction_isolation$'
-    THEN slipstream.report_assignment($1, $2) ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
+RETURN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
+        THEN slipstream.assign_own_setting($1, $2, $3)
+    WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(?!role$|search_path$|slipstream_session[.])'
+        THEN slipstream.announce_assignment($1, $2) IS NOT NULL ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);
+DROP FUNCTION IF EXISTS slipstream.report_assignment(text, text);
 
 -- The store prepares a call of it in place of a write. A standby raises this error too, so a function may catch it.
 CREATE OR REPLACE PROCEDURE slipstream.refuse_write(reason text) LANGUAGE plpgsql AS 'BEGIN RAISE read_only_sql_transaction USING MESSAGE = reason; END';
@@ -154,30 +164,55 @@ CREATE OR REPLACE FUNCTION pg_catalog.age(xid) RETURNS int LANGUAGE sql STABLE P
 RETURN CASE WHEN 'on' IN (slipstream.current_setting('is_superuser', false), slipstream.current_setting('slipstream_gateway.reads_store_xids', true))
     THEN slipstream.get_store_age($1) ELSE slipstream.refuse_age() END;
 
-CREATE OR REPLACE FUNCTION slipstream.is_convertible(content text) RETURNS boolean LANGUAGE plpgsql STABLE COST 10000 SET search_path = pg_catalog, pg_temp AS $$
+-- Everything whose use makes the store raise an error that the primary would not, and that has no placeholder to report it. See caught_errors.go.
+CREATE OR REPLACE FUNCTION slipstream.list_unavailable_objects() RETURNS TABLE (kind text, function_oid oid, name text, library text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+#variable_conflict use_column
 BEGIN
-    RETURN convert_to(content, pg_client_encoding()) IS NOT NULL;
-EXCEPTION WHEN data_exception THEN
-    RETURN false;
+    RETURN QUERY SELECT 'missing', 0::oid, missing.name, '' FROM (
+        SELECT definition ->> 'name' FROM slipstream.object WHERE error <> '' AND (class IN ('type', 'collation', 'dictionary', 'configuration')
+            OR class IN ('schema', 'relation', 'function') AND store_oid = 0
+            OR class = 'operator' AND store_oid = 0 AND NOT EXISTS (SELECT FROM pg_operator WHERE oprname = (definition ->> 'name')::name))
+        -- The functions of a base type that the store lacks have created a shell of it.
+        UNION SELECT typname::text FROM pg_type t WHERE oid >= 16384 AND NOT typisdefined
+            AND EXISTS (SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid = t.oid)
+        -- A member has no placeholder if the store lacks a type of its arguments. An overload would still be called.
+        UNION SELECT member.name::text
+        FROM slipstream.object extension, jsonb_to_recordset(nullif(extension.definition -> 'memberSignatures', 'null')) member(class text, oid oid, name name)
+        WHERE extension.class = 'extension' AND extension.error <> '' AND member.oid NOT IN (SELECT oid FROM slipstream.member_placeholder)
+            AND CASE member.class WHEN 'operator' THEN NOT EXISTS (SELECT FROM pg_operator WHERE oprname = member.name)
+                WHEN 'function' THEN NOT EXISTS (SELECT FROM pg_proc p WHERE proname = member.name
+                    AND p.oid NOT IN (SELECT store_oid FROM slipstream.member_placeholder WHERE class = 'function')) END
+        UNION SELECT member_name
+        FROM slipstream.object extension, jsonb_array_elements_text(nullif(extension.definition -> 'memberNames', 'null')) member_name
+        WHERE extension.class = 'extension' AND extension.error <> '' AND member_name::name NOT IN (SELECT typname FROM pg_type WHERE typisdefined
+            UNION ALL SELECT collname FROM pg_collation UNION ALL SELECT cfgname FROM pg_ts_config UNION ALL SELECT dictname FROM pg_ts_dict)) missing(name)
+    WHERE missing.name <> '';
+
+    -- A query can call a redefined built-in function through an operator or a system view.
+    RETURN QUERY SELECT 'denied', oid, unnest(ARRAY[proname::text] || CASE WHEN oid < 16384 THEN ARRAY[''] END), '' FROM pg_proc
+    WHERE proacl IS NOT NULL AND slipstream.is_function_denied(oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL;
+
+    -- A replica follows no grant on a built-in function that is restricted by default.
+    RETURN QUERY SELECT CASE WHEN proname IN (SELECT builtin ->> 'name' FROM slipstream.object, jsonb_array_elements(definition -> 'builtinObjects') builtin
+        WHERE class = 'builtinPrivileges') THEN 'denied' ELSE 'superuser' END, p.oid, proname::text, ''
+    FROM pg_init_privs i JOIN pg_proc p ON p.oid = i.objoid
+    WHERE i.classoid = 'pg_proc'::regclass AND NOT starts_with(proname, 'slipstream_builtin_') AND initprivs::text !~ '[{,]=X'
+        AND NOT has_function_privilege('slipstream_superusers', p.oid, 'EXECUTE');
+
+    RETURN QUERY SELECT 'library', oid, proname::text, CASE WHEN starts_with(probin, '/') THEN probin ELSE concat(
+        (SELECT setting FROM pg_config() c WHERE c.name = 'PKGLIBDIR'), '/', regexp_replace(probin, '^[$]libdir/', '')) END
+    FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL;
+
+    RETURN QUERY SELECT 'superuser', 0::oid, s.name, '' FROM pg_settings s WHERE context = 'superuser' AND strpos(s.name, '.') = 0
+        AND s.name NOT IN (SELECT granted FROM slipstream.list_superuser_parameters() granted)
+    UNION ALL SELECT 'superuser', 0::oid, unnest('{session_authorization,pg_replication_origin_status}'::text[]), '';
 END $$;
 
--- The names, in hexadecimal and with spaces, of the functions and relations whose trace can have a character that the client's encoding lacks.
-CREATE OR REPLACE FUNCTION slipstream.list_unconvertible_names() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+-- The parameters of the context "superuser" that the primary's superusers may set. Version 14 has no privileges on parameters.
+CREATE OR REPLACE FUNCTION slipstream.list_superuser_parameters() RETURNS SETOF text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT string_agg(DISTINCT encode(convert_to(name, getdatabaseencoding()), 'hex'), ' ') FROM (
-        SELECT proname, concat(proname, proargnames, prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT relname, concat(relname, attname) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid >= 16384 AND attnum > 0
-        UNION ALL SELECT relname, concat(relname, ev_action) FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE ev_class >= 16384
-        UNION ALL SELECT relname, concat(relname, polqual) FROM pg_policy JOIN pg_class c ON c.oid = polrelid
-    ) definition(name, content) WHERE content ~ '[^[:ascii:]]' AND NOT slipstream.is_convertible(content));
-END $$;
-
--- The names of the extensions' functions that have no placeholder, because the store lacks a type of their arguments, and no working overload.
-CREATE OR REPLACE FUNCTION slipstream.list_missing_functions() RETURNS SETOF name LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN QUERY SELECT DISTINCT member.name
-    FROM slipstream.object extension, jsonb_to_recordset(nullif(extension.definition -> 'memberSignatures', 'null')) member(class text, oid oid, name name)
-    WHERE extension.class = 'extension' AND extension.error <> '' AND member.class = 'function' AND member.name ~ '^[a-z_][a-z0-9_]*$'
-        AND member.oid NOT IN (SELECT oid FROM slipstream.member_placeholder WHERE class = 'function')
-        AND NOT EXISTS (SELECT FROM pg_proc p WHERE proname = member.name AND p.oid NOT IN (SELECT store_oid FROM slipstream.member_placeholder WHERE class = 'function'));
+    IF to_regclass('pg_parameter_acl') IS NOT NULL THEN
+        RETURN QUERY SELECT parname COLLATE "default" FROM pg_parameter_acl WHERE has_parameter_privilege('slipstream_superusers', parname, 'SET');
+    END IF;
 END $$;

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"os"
 	"time"
 
 	"slipstream/internal/pgwire"
@@ -14,7 +15,8 @@ const (
 	// interruptTimeout is how long an interrupted block may last, while this process runs, before its session is terminated.
 	// That happens to a client that does not read, or a function that catches query_canceled.
 	interruptTimeout = 500 * time.Millisecond
-	cancelTimeout    = 250 * time.Millisecond
+	// cancelRepeatDelay is the time after which a cancel request is repeated.
+	cancelRepeatDelay = 250 * time.Millisecond
 )
 
 // interruption is why a block has to end.
@@ -48,11 +50,10 @@ func (b *block) getInterruption() *pgwire.Error {
 }
 
 // enforceInterruption ends whichever wait the session is in, until the block is gone.
-// It counts each step for at most its nominal duration, so a pause of this process does not use up interruptTimeout.
+// It counts each step with its nominal duration, so a pause of this process does not use up interruptTimeout.
 func (b *block) enforceInterruption() {
 	s := b.session
 	for remaining := cmp.Or(s.server.config.interruptTimeout, interruptTimeout); ; remaining -= interruptInterval {
-		startTime := time.Now()
 		s.mutex.Lock()
 		isCurrent := s.block.Load() == b
 		if isCurrent {
@@ -63,7 +64,7 @@ func (b *block) enforceInterruption() {
 		if !isCurrent {
 			return
 		}
-		if remaining -= min(time.Since(startTime), cancelTimeout); remaining <= 0 {
+		if remaining <= 0 {
 			s.terminate(b.getInterruption())
 			return
 		}
@@ -106,7 +107,7 @@ func (s *session) cancelStatement() {
 // ignores it between two messages. exchangeCount is from the time of the request.
 func (s *session) enforceCancelRequest(exchangeCount uint64) {
 	for isPending := true; isPending; {
-		time.Sleep(cancelTimeout)
+		time.Sleep(cancelRepeatDelay)
 		s.mutex.Lock()
 		if isPending = s.isCancelPending.Load(); isPending {
 			s.cancelWork(pgwire.ErrCanceledByUser)
@@ -127,17 +128,15 @@ func (s *session) clearCancelRequest() {
 	}
 }
 
-// cancelWork ends the wait for a snapshot with cause, and cancels the backend's statement. It returns
-// when the store has signalled the backend. It requires mutex.
+// cancelWork ends the wait for a snapshot with cause, and cancels the backend's statement. It requires mutex.
+// It sends the signal itself: a cancel request could wait in a stopped postmaster's queue, and then hit a later statement.
 func (s *session) cancelWork(cause *pgwire.Error) {
 	if s.cancelWait != nil {
 		s.cancelWait(cause)
 	}
-	if !s.isExecuting.Load() {
-		return
+	if s.isExecuting.Load() && s.backend.process != nil {
+		_ = s.backend.process.Signal(os.Interrupt) // If the backend has exited, the session is about to notice.
 	}
-	// After an error the store is down, and the session is about to notice.
-	_ = pgwire.SendCancelRequest("unix", s.backend.socketPath, pgwire.CancelKey{ProcessID: s.backend.processID, Secret: s.backend.cancelKey}, cancelTimeout)
 }
 
 // terminate ends an established session from another goroutine, whatever it is waiting for.

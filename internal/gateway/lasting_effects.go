@@ -48,7 +48,7 @@ func (s *session) findLastingEffects(next *statement.Statement, found statementE
 		effects.cursorNames, effects.movesAnyCursor = slices.Collect(maps.Values(s.materializedCursors)), s.transaction.hasSavepoint
 	case next.Command == statement.CommandFetch && s.transaction.hasSavepoint:
 		effects.cursorNames = []string{name}
-	case found&computesSQL != 0 && s.block.Load().effects&calledRequirements != 0:
+	case found&computesSQL != 0 && s.block.Load().effects&namesRequirement != 0:
 		effects.movesAnyCursor = s.transaction.hasSavepoint
 	}
 	effects.isPossible = effects.isPossible || found&preparesStatement != 0 || len(effects.cursorNames) > 0

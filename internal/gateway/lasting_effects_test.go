@@ -14,7 +14,7 @@ func TestStatementWithLastingEffectsRunsOnce(t *testing.T) {
 	r := startReplica(t)
 	r.define(`CREATE VIEW report AS SELECT generate_series(1, 9) AS id;
 		CREATE FUNCTION read_next(source refcursor, OUT result int) LANGUAGE plpgsql
-			AS 'BEGIN FETCH source INTO result; SET LOCAL slipstream.max_staleness = 0; END'`)
+			AS $$ BEGIN FETCH source INTO result; ` + requireLatestSQL + ` END $$`)
 	client := r.connect(longWaitKeywords)
 	client.expect("DECLARE report CURSOR WITH HOLD FOR TABLE report", "I")
 	r.beginNamedBarrier("report")

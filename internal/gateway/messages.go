@@ -345,7 +345,7 @@ func (s *session) addArgumentWords(bound portal, arguments []byte) *preparedStat
 	}
 	words := s.dialect.ListWords(string(arguments[:min(len(arguments), maxScannedArgumentSize)]))
 	extended := *bound.prepared
-	if extended.Assignments = bound.assignments; found&computesSQL != 0 || namesRequirementSetting(words) {
+	if extended.Assignments = bound.assignments; found&computesSQL != 0 || builtinEffects.getEffects(words)&namesRequirement != 0 {
 		extended.Words = slices.Concat(extended.Words, words)
 		extended.CodeCommands |= statement.FindPossibleCommands(words)
 	}
@@ -413,7 +413,7 @@ func (s *session) restorePortal(name string) {
 		return
 	}
 	b, sql := &s.backend, lost.prepared.Text
-	if isSingleRowSelect := lost.prepared.IsRewritten; isSingleRowSelect && lost.fetchedRowCount > 0 {
+	if isSingleRowSelect := lost.prepared.IsRewritten && !lost.prepared.TakesNoSnapshot; isSingleRowSelect && lost.fetchedRowCount > 0 {
 		sql += " LIMIT 0"
 	}
 	b.queueRebind(name, command{sql, lost.prepared.parameterTypes, lost.arguments})

@@ -10,7 +10,8 @@ func TestMinLSNThatAFunctionAssignsAgainNeedsAHeartbeat(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.exec(`CREATE FUNCTION require_lsn(lsn text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.min_lsn', lsn, false); END $$;
-		CREATE FUNCTION require_by_text(lsn text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET slipstream.min_lsn = %L', lsn); END $$;
+		CREATE FUNCTION require_by_text(lsn text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('SELECT set_config(%L, %L, false)', 'slipstream.min_' || 'lsn', lsn); END $$;
 		CREATE FUNCTION set_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.tenant', '1', true); END $$;
 		CREATE VIEW required AS SELECT value FROM counter, require_lsn('0/1');
 		GRANT SELECT ON required TO reader`)

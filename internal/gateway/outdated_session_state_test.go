@@ -89,7 +89,7 @@ func TestLaterRequirementChecksARoleOfAnyOrigin(t *testing.T) {
 func TestFetchInAFunctionHasTheRequirementsOfItsCursor(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define(`CREATE FUNCTION read_fresh() RETURNS int LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS $$BEGIN RETURN (TABLE counter); END$$;
+	r.define(`CREATE FUNCTION read_fresh() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', true); RETURN (TABLE counter); END $$;
 		CREATE FUNCTION fetch_row(c refcursor, OUT result int) LANGUAGE plpgsql AS $$BEGIN FETCH c INTO result; END$$`)
 	client := r.connect(longWaitKeywords)
 	for _, sql := range []string{"SELECT WHERE fetch_row('c') IS NULL", "SELECT WHERE cursor_to_xml('c', 1, true, true, '') IS NULL", "DO $$BEGIN EXECUTE 'MO' || 'VE c'; END$$"} {

@@ -51,11 +51,6 @@ func (s *session) getEncodings() (client, server string) {
 	return client, server
 }
 
-func (s *session) hasOtherEncoding() bool {
-	client, server := s.getEncodings()
-	return client != server
-}
-
 // canConversionFail reports whether the client's encoding may lack a character of the database's.
 func (s *session) canConversionFail() bool {
 	client, server := s.getEncodings()

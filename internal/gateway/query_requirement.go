@@ -1,11 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,36 +20,17 @@ var (
 	latestRequirement = snapshot.FreshnessRequirement{MaxStaleness: 0}
 )
 
-// queryRequirements holds the requirements that the current statement may raise itself, also in views and functions.
-//
-// Words cannot prove that a function runs, so they only cause a wait. The store's call counters prove it.
+// queryRequirements holds the freshness requirements that the current statement raises itself, also in views and functions.
 type queryRequirements struct {
-	// required is what the statement is known to demand.
+	// required is what its calls of set_config have stated so far. A later call or a caught error erases nothing.
 	required snapshot.FreshnessRequirement
-	// expected is what the SET clauses of the functions that it appears to call demand.
-	expected snapshot.FreshnessRequirement
-	// afterError is what its snapshot must meet if it fails. An error erases the counters and the assigned settings.
+	// afterError is what its snapshot must also meet if it fails, perhaps before a call of set_config in its own text.
 	afterError snapshot.FreshnessRequirement
-	// untraceable is the part of afterError that it can assign without a call of set_config.
-	untraceable snapshot.FreshnessRequirement
-	// restorable is the part of untraceable after which it may restore the setting.
-	restorable snapshot.FreshnessRequirement
-	// assigned is what its calls of set_config and its computed SET commands have demanded so far.
-	assigned snapshot.FreshnessRequirement
-	// commandRequirement is from the constant SET commands that it appears to reach.
-	commandRequirement snapshot.FreshnessRequirement
-	// These are set once a computed command has assigned or reset that setting.
-	computesStaleness, computesMinLSN bool
-	// possible is the most that it can demand.
-	possible snapshot.FreshnessRequirement
-
-	// counted holds the requirements whose functions' counters were read before the statement, and callCounters the values.
-	counted      []definitionRequirement
-	callCounters []string
-	isRepeated   bool
-	mayHideCalls bool // the statement has the effect hidesCalls
-	// calledEntries has a bit for each element of traitIndex.demands that it appears to assign.
-	calledEntries uint32
+	// options holds the latest values that it has given the gateway's other settings.
+	options map[string]string
+	// setsOnlySession is that method's result.
+	setsOnlySession bool
+	isRepeated      bool
 
 	// isAnalysis is set if the statement is only parsed or described. analysisRefusal is then why the store misses its requirement, or nil.
 	isAnalysis      bool
@@ -58,74 +38,28 @@ type queryRequirements struct {
 }
 
 func newQueryRequirements() *queryRequirements {
-	return &queryRequirements{required: noRequirement, expected: noRequirement, afterError: noRequirement, untraceable: noRequirement, restorable: noRequirement, assigned: noRequirement, possible: noRequirement,
-		commandRequirement: noRequirement}
+	return &queryRequirements{required: noRequirement, afterError: noRequirement}
 }
 
-// addAssignment records the requirement of an assignment that the store has reported.
-func (d *queryRequirements) addAssignment(requirement snapshot.FreshnessRequirement) {
-	d.assigned.Raise(requirement)
-	d.afterError.Raise(requirement)
-	d.possible.Raise(requirement)
-}
-
-// addQuery raises the requirements by those of a query with the effects found.
-func (d *queryRequirements) addQuery(query *statement.Statement, found statementEffects, index *traitIndex) {
-	if d.addEffects(found, index); namesRequirementSetting(query.Words) {
-		d.untraceable.Raise(findVisibleRequirement(query.Assignments))
-		d.afterError.Raise(d.untraceable)
-		if d.possible.Raise(d.afterError); query.Command == statement.CommandDo {
-			d.commandRequirement.Raise(findCommandRequirement(query.Text))
-		}
+// parseRequirement returns the requirement of one assignment to a lower-case name. An invalid max_staleness requires every commit.
+func parseRequirement(name, value string) snapshot.FreshnessRequirement {
+	requirement := noRequirement
+	if name == maxStalenessSetting || name == minLSNSetting {
+		_ = applySetting(&requirement, name, value)
 	}
+	return requirement
 }
 
-// addErrorContext raises the requirements by those of the functions in the context of an error, which lists the call stack.
-func (d *queryRequirements) addErrorContext(errorContext string, dialect statement.Dialect, index *traitIndex) {
-	for _, match := range contextFunctionPattern.FindAllStringSubmatch(errorContext, -1) {
-		syntheticToken, _ := statement.GetCallToken(dialect.MaskText(match[1] + match[2]))
-		d.addEffects(index.byWord[syntheticToken]&calledRequirements, index)
-	}
+// isStricterValue reports whether the value earlier of a setting requires a fresher snapshot than later.
+func isStricterValue(name, earlier, later string) bool {
+	raised := parseRequirement(name, later)
+	raised.Raise(parseRequirement(name, earlier))
+	return raised != parseRequirement(name, later)
 }
 
-var contextFunctionPattern = regexp.MustCompile(`(?m)^\S+ function (?:"([^"]+)" |([^(\n]+)\()`)
-
-func (d *queryRequirements) addEffects(found statementEffects, index *traitIndex) {
-	for requirementIndex, entry := range index.requirements {
-		isNamed := found&(firstNamedRequirement<<requirementIndex) != 0
-		isCalled := found&(firstCalledRequirement<<requirementIndex) != 0 || isNamed && found&computesSQL != 0
-		if isNamed || isCalled || found&computesSQL != 0 {
-			d.possible.Raise(entry.requirement)
-		}
-		if isCalled && !entry.isInClause() {
-			if d.calledEntries |= 1 << slices.IndexFunc(index.requirements, entry.isEquivalent); !entry.isTraceable {
-				d.untraceable.Raise(entry.requirement)
-			}
-			if d.commandRequirement.Raise(entry.commandRequirement); found&entry.erasingEffects != 0 {
-				d.restorable.Raise(entry.requirement)
-			}
-		}
-		if isCalled {
-			if d.afterError.Raise(entry.requirement); entry.functionOIDs != "" {
-				d.expected.Raise(entry.requirement)
-			}
-		}
-	}
-	if found&hidesCalls != 0 {
-		d.mayHideCalls = true
-		d.required.Raise(d.expected)
-	}
-}
-
-var requirementSettingWords = statement.AppendWords(nil, "max_staleness min_lsn")
-
-func namesRequirementSetting(words []statement.TokenHash) bool {
-	return slices.ContainsFunc(words, func(word statement.TokenHash) bool { return slices.Contains(requirementSettingWords, word) })
-}
-
-// findVisibleRequirement returns the most that a query with assignments can demand, given that it names a requirement's setting.
+// findVisibleRequirement returns the most that a query with assignments can require, given that it names a requirement's setting.
 func findVisibleRequirement(assignments []statement.Assignment) snapshot.FreshnessRequirement {
-	requirement, isVisible := noRequirement, false
+	requirement := noRequirement
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
 		if assignment.Name.IsKnown && name != maxStalenessSetting && name != minLSNSetting {
@@ -135,10 +69,6 @@ func findVisibleRequirement(assignments []statement.Assignment) snapshot.Freshne
 			return latestRequirement
 		}
 		requirement.Raise(parseRequirement(name, assignment.Value.Value))
-		isVisible = true
-	}
-	if !isVisible {
-		return latestRequirement
 	}
 	return requirement
 }
@@ -159,41 +89,69 @@ func (s *session) finishStatement() {
 	}
 }
 
-// noteQueryRequirements adds a query with the effects found to the current statement. It returns nil if that raises no requirement.
+// noteQueryRequirements adds a query with the effects found to the current statement. It returns nil if that changes no setting.
 func (s *session) noteQueryRequirements(query *statement.Statement, found statementEffects) *queryRequirements {
+	b := &s.backend
 	if found&changesSettings != 0 {
-		if s.backend.requirements == nil {
-			s.backend.requirements = newQueryRequirements()
+		b.requirements = cmp.Or(b.requirements, newQueryRequirements())
+		b.requirements.setsOnlySession, s.setCommands.isDue = s.setsOnlySession(query), true
+		if builtinEffects.getEffects(query.Words)&namesRequirement != 0 {
+			b.requirements.afterError.Raise(findVisibleRequirement(query.Assignments))
 		}
-		s.backend.requirements.addQuery(query, found, s.definitionIndex)
 	}
-	return s.backend.requirements
+	return b.requirements
 }
 
-// waitForExpectedRequirement precedes the choice of a snapshot for query. After a timeout the query still runs.
-func (s *session) waitForExpectedRequirement(query *statement.Statement) bool {
-	publisher := s.server.config.Publisher
-	index := s.server.definitions.getIndex(publisher.CatalogRevision())
-	if index != nil && len(index.requirements) == 0 || index == nil && !publisher.GetStatus().Published {
-		return true
+// applyAssignments takes the reported calls of set_config. If they require more than the snapshot has, no further
+// row reaches the client, and the statement runs again if it can. Such a statement is the last one of its exchange.
+func (s *session) applyAssignments(assignments map[string]string) {
+	var caller request
+	for index := len(s.backend.requests) - 1; len(assignments) > 0 && index >= 0 && !caller.isFromClient(); index-- {
+		caller = s.backend.requests[index]
 	}
-	found := s.findEffects(query)
-	if requirements := s.noteQueryRequirements(query, found); requirements != nil && !s.hasError {
-		stated := s.getRequirement(s.server.DefaultMaxStaleness())
-		expected := stated
-		if found&computesSQL != 0 && s.canConversionFail() { // No trace shows a call by a computed name, nor does a counter after an error.
-			if requirements.afterError.Raise(requirements.possible); found&hidesCalls != 0 {
-				expected.Raise(requirements.possible)
-			}
+	current := s.block.Load()
+	if !caller.isFromClient() {
+		return
+	}
+	requirements := cmp.Or(caller.requirements, newQueryRequirements())
+	for name, value := range assignments {
+		if s.check(checkSettingName(name)); caller.returnsSettings || !strings.HasPrefix(name, statement.SettingPrefix) {
+			continue
 		}
-		if expected.Raise(requirements.expected); expected != stated {
-			_ = s.waitForRequirement(expected)
+		stated := parseRequirement(name, value)
+		if stated.MinPosition != 0 { // An equal value can be from another timeline.
+			s.settings.minPositionStatedAt = max(s.settings.minPositionStatedAt, s.getStatementStart())
+		}
+		if name == waitTimeoutSetting || name == confirmationSetting {
+			addToMap(&requirements.options, name, value)
+		} else if !requirements.setsOnlySession {
+			requirements.required.Raise(stated)
 		}
 	}
-	return !s.hasError
+	if current.getLease() == nil || requirements.isAnalysis || requirements.required == noRequirement {
+		return
+	}
+	current.effects |= changesSettings
+	if err := current.lease.AcceptRequirement(requirements.required, s.getStatementStart()); err == nil || s.hasError {
+		return
+	} else if s.scheduleRepetition(requirements) {
+		s.fail(convertError(err))
+	} else {
+		s.refuseLaterRequirement(err)
+	}
 }
 
-// waitForRequirement waits, in a transaction without a snapshot, until the store meets demand. It returns the refusal after a timeout.
+// scheduleRepetition makes resolveConflict run the failing statement again, once, and reports whether that is possible.
+func (s *session) scheduleRepetition(requirements *queryRequirements) bool {
+	a := &s.attempt
+	if requirements.isRepeated || a.state != attemptRepeatable {
+		return false
+	}
+	a.conflict, a.failedRequirements, requirements.isRepeated = conflictRequirement, requirements, true
+	return true
+}
+
+// waitForRequirement waits, in a transaction without a snapshot, until the store meets requirement. It returns the refusal after a timeout.
 // Any other error fails the group.
 func (s *session) waitForRequirement(requirement snapshot.FreshnessRequirement) (refusal error) {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
@@ -227,44 +185,7 @@ func (s *session) waitForRequirement(requirement snapshot.FreshnessRequirement) 
 
 // acceptRequirements records the requirements that the current block's snapshot meets at this statement.
 func (s *session) acceptRequirements() {
-	lease, startedAt := s.block.Load().lease, s.getStatementStart()
-	_ = lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), startedAt)
-	if requirements := s.backend.requirements; requirements != nil {
-		_ = lease.AcceptRequirement(requirements.expected, startedAt)
-	}
-}
-
-// queueCallCounters reads the counters of the functions of each of requirements.
-func (s *session) queueCallCounters(requirements []definitionRequirement, consume func(counters []string)) {
-	calls := make([]string, len(requirements))
-	for index, entry := range requirements {
-		calls[index] = "slipstream.read_call_counters('{" + entry.functionOIDs + "}')"
-	}
-	s.backend.queueRowQuery("SELECT "+strings.Join(calls, ", "), consume)
-}
-
-// beginCallCounting precedes the planning of a query that may call a function with a requirement in its SET clause.
-func (s *session) beginCallCounting(requirements *queryRequirements) {
-	all := s.definitionIndex.requirements
-	if requirements.counted == nil && requirements.possible != noRequirement && slices.ContainsFunc(all, definitionRequirement.isInClause) {
-		requirements.counted = all
-		s.queueCallCounters(all, func(counters []string) { requirements.callCounters = counters })
-	}
-}
-
-// finishCallCounting follows the current statement, and requires the requirements of the functions that it has called.
-func (s *session) finishCallCounting() {
-	requirements := s.backend.requirements
-	if requirements == nil || requirements.counted == nil {
-		return
-	}
-	s.queueCallCounters(requirements.counted, func(counters []string) {
-		for index, entry := range requirements.counted {
-			if counters[index] != requirements.callCounters[index] {
-				requirements.required.Raise(entry.requirement)
-			}
-		}
-	})
+	_ = s.block.Load().lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
 }
 
 // setsOnlySession reports whether a query is equivalent to SET statements, and so need not meet the requirement that it states.
@@ -275,30 +196,6 @@ func (s *session) setsOnlySession(query *statement.Statement) bool {
 	overloads := s.definitionIndex.graph.byWord[query.SoleCall]
 	return len(overloads) > 0 && builtinEffects.byWord[query.SoleCall] == 0 &&
 		!slices.ContainsFunc(overloads, func(node *definitionNode) bool { return !node.setsOnlySession })
-}
-
-// requireErasedRequirement follows a statement that began with the requirement previous. A caught error or a later assignment
-// may have erased one of its requirements. The store reports those of set_config and of computed SQL, but not those of a constant SET.
-func (s *session) requireErasedRequirement(previous snapshot.FreshnessRequirement) {
-	requirements, current := s.backend.requirements, s.settings.requirement
-	if requirements == nil {
-		return
-	}
-	requirements.required.Raise(requirements.assigned)
-	requirements.required.Raise(requirements.restorable)
-	requirements.required.Raise(requirements.getErasedCommands())
-	mayAssignStaleness := current.MaxStaleness != previous.MaxStaleness
-	for requirementIndex, entry := range s.definitionIndex.requirements {
-		isCalled := requirements.calledEntries&(1<<requirementIndex) != 0
-		mayAssignStaleness = mayAssignStaleness || isCalled && entry.erasingEffects&restoresStaleness != 0 && entry.requirement.MaxStaleness == current.MaxStaleness
-	}
-	hasSeveralEntries, hasNewPosition := bits.OnesCount32(requirements.calledEntries) > 1, current.MinPosition != previous.MinPosition
-	mayBeCaught := requirements.mayHideCalls && !hasNewPosition
-	mayBeReplaced := hasSeveralEntries && (hasNewPosition || mayAssignStaleness)
-	mayRepeatAssignment := current.MinPosition != 0 && s.block.Load().latestEffects&namesMinLSN != 0
-	if (mayBeCaught || mayBeReplaced) && (!mayRepeatAssignment || s.attempt.state == attemptRepeatable) {
-		requirements.required.Raise(requirements.untraceable)
-	}
 }
 
 // dataIndependentCodes holds prefixes of the SQLSTATEs that no newer rows or definitions can prevent.
@@ -315,16 +212,12 @@ func (s *session) checkFailedQuery(requirements *queryRequirements, code string,
 		if lease == nil {
 			return
 		}
-		errorContext, _ := pgwire.FindErrorField(body, 'W')
-		requirements.addErrorContext(string(errorContext), s.dialect, s.definitionIndex)
 		refusal = lease.CheckRequirement(requirements.afterError, s.getStatementStart())
-		mayBeStale = lease.CheckRequirement(requirements.possible, s.getStatementStart()) != nil
+		mayBeStale = refusal != nil
 	} else if lease != nil {
 		mayBeStale = false
 	}
-	if a := &s.attempt; mayBeStale && !requirements.isRepeated && a.state == attemptRepeatable {
-		a.conflict, a.failedRequirements, requirements.isRepeated = conflictRequirement, requirements, true
-	} else if refusal != nil {
+	if isRepeated := mayBeStale && s.scheduleRepetition(requirements); !isRepeated && refusal != nil {
 		message, _ := pgwire.FindErrorField(body, 'M')
 		replacement := s.noteRefusal(refusal)
 		replacement.Hint = fmt.Sprintf("On that snapshot the statement failed with SQLSTATE %s: %s", code, message)
@@ -335,10 +228,17 @@ func (s *session) checkFailedQuery(requirements *queryRequirements, code string,
 // repeatFailedQuery queues an attempt that ended in conflictRequirement again, and reports whether it has.
 func (s *session) repeatFailedQuery(requirements *queryRequirements) bool {
 	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	requirement.Raise(requirements.required)
 	requirement.Raise(requirements.afterError)
-	possible := requirement
-	if possible.Raise(requirements.possible); requirements.isAnalysis {
-		possible.WaitTimeout = min(possible.WaitTimeout, maxAnalysisRetryWait)
+	for name, value := range requirements.options {
+		if assigned := requirement; applySetting(&assigned, name, value) == nil {
+			requirement = assigned
+		}
 	}
-	return s.repeatAttempt(requirement, func() { _ = s.waitForRequirement(possible) })
+	if !requirements.isAnalysis {
+		return s.repeatAttempt(requirement, nil)
+	}
+	latest := requirement
+	latest.MaxStaleness, latest.WaitTimeout = 0, min(requirement.WaitTimeout, maxAnalysisRetryWait)
+	return s.repeatAttempt(requirement, func() { _ = s.waitForRequirement(latest) })
 }

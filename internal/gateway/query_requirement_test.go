@@ -10,18 +10,18 @@ import (
 )
 
 // The name 顧客_latest ends its second character with the byte of "q" in SJIS.
-const demandingFunctionsSQL = `
-	CREATE FUNCTION read_latest() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'TABLE counter';
+const requiringFunctionsSQL = `
+	CREATE FUNCTION read_latest() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); TABLE counter $$;
 	CREATE FUNCTION read_latest(text) RETURNS int LANGUAGE sql AS 'TABLE counter';
-	CREATE FUNCTION value(int) RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'TABLE counter';
-	CREATE FUNCTION 顧客_latest() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'TABLE counter';
-	CREATE FUNCTION list_latest() RETURNS SETOF int LANGUAGE sql STABLE SET slipstream.max_staleness = 0 AS 'TABLE counter UNION ALL TABLE counter';
+	CREATE FUNCTION value(int) RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); TABLE counter $$;
+	CREATE FUNCTION 顧客_latest() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); TABLE counter $$;
+	CREATE FUNCTION list_latest() RETURNS SETOF int LANGUAGE sql STABLE AS $$ SELECT set_config('slipstream.max_staleness', '0', true); TABLE counter UNION ALL TABLE counter $$;
 	CREATE FUNCTION dispatch(name text, OUT result int) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT %I()', name) INTO result; END $$;
 	CREATE FUNCTION look_up(OUT result int) LANGUAGE plpgsql AS $$
 		BEGIN RAISE NOTICE 'lookup'; SELECT * INTO STRICT result FROM counter c (n) WHERE n = current_setting('app.value')::int; END $$;
-	CREATE FUNCTION look_up_latest() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'SELECT look_up()';
+	CREATE FUNCTION look_up_latest() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); SELECT look_up() $$;
 	CREATE FUNCTION look_up_after(lsn text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.min_lsn', lsn, true); RETURN look_up(); END $$;
-	CREATE FUNCTION look_up_any() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL slipstream.max_staleness = off; RETURN look_up(); END $$;
+	CREATE FUNCTION look_up_any() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', 'off', true); RETURN look_up(); END $$;
 	CREATE FUNCTION look_up_or_zero() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN look_up_latest(); EXCEPTION WHEN no_data_found THEN RETURN 0; END';
 	CREATE FUNCTION look_up_after_or_zero(lsn text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN look_up_after(lsn); EXCEPTION WHEN no_data_found THEN RETURN 0; END';
 	CREATE VIEW looked_up AS SELECT look_up() FROM set_config('slipstream.max_staleness', '0', true)`
@@ -29,7 +29,7 @@ const demandingFunctionsSQL = `
 func TestRequirementOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define(demandingFunctionsSQL)
+	r.define(requiringFunctionsSQL)
 	client := r.connect(longWaitKeywords, "client_encoding=SJIS")
 	client.expectGroup("I", &pgproto3.Parse{Name: "parsed", Query: "SELECT read_latest()"})
 	client.expect("PREPARE prepared AS SELECT read_latest()", "I")
@@ -49,16 +49,16 @@ func TestRequirementOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
 	r.expectNextCounter(client, largeSuffix, &pgproto3.Query{String: "SELECT read_latest(), repeat('x', 2000000)"})
 	client.expectGroup("I", &pgproto3.Parse{Query: "SELECT dispatch($1), repeat('x', 2000000)", Name: "large"})
 	r.expectNextCounter(client, largeSuffix, &pgproto3.Bind{PreparedStatement: "large", Parameters: [][]byte{[]byte("read_latest")}}, &pgproto3.Execute{}, &pgproto3.Sync{})
-	r.expectNextCounter(client, " I", &pgproto3.Query{String: "BEGIN; DECLARE c CURSOR FOR SELECT read_latest(); SELECT; FETCH c; COMMIT"})
+	r.expectNextCounter(client, " I", &pgproto3.Query{String: "DECLARE c CURSOR WITH HOLD FOR SELECT read_latest(); FETCH c"})
 }
 
 func TestOnlyARequirementThatIsRaisedCausesARefusal(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define(demandingFunctionsSQL)
+	r.define(requiringFunctionsSQL)
 	r.isPartitioned.Store(true)
 	client := r.connect(noWaitKeywords, "app.value=2")
-	client.expect("PREPARE demanding AS SELECT read_latest()", "I")
+	client.expect("PREPARE requiring AS SELECT read_latest()", "I")
 	client.expect("PREPARE plain AS TABLE counter", "I")
 	for sql, expected := range map[string]string{
 		readCounter:                                          "1",
@@ -83,7 +83,7 @@ func TestOnlyARequirementThatIsRaisedCausesARefusal(t *testing.T) {
 func TestLaterRequirementCountsFromItsStatement(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define("CREATE FUNCTION read_recent() RETURNS int LANGUAGE sql SET slipstream.max_staleness = '1s' AS 'TABLE counter'")
+	r.define("CREATE FUNCTION read_recent() RETURNS int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '1s', true); TABLE counter $$")
 	bySetting, byFunction, exporter := r.connect(longWaitKeywords), r.connect(longWaitKeywords), r.connect(longWaitKeywords, "slipstream.max_staleness=0")
 	snapshotID := strings.TrimSuffix(exporter.query("BEGIN; SELECT pg_export_snapshot()"), " T")
 	bySetting.expect("BEGIN; SELECT", "T")
@@ -102,7 +102,7 @@ func TestDefaultStalenessAppliesExactlyWhileNoneIsStated(t *testing.T) {
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION state_staleness(is_local boolean) RETURNS void LANGUAGE plpgsql
 		AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '2s', is_local); END $$;
-		CREATE FUNCTION initialize_session() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET slipstream.max_staleness = '2s'; END $$`)
+		CREATE FUNCTION initialize_session() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '2s', false); END $$`)
 	r.server.SetDefaultMaxStaleness(snapshot.AnyStaleness)
 	stating, client := r.connect("slipstream.wait_timeout=1h"), r.connect("slipstream.wait_timeout=0")
 	stating.expect("SELECT FROM state_staleness(false); SET slipstream.wait_timeout = 0", "I")
@@ -183,7 +183,10 @@ func TestSetRoleMeetsTheRequirement(t *testing.T) {
 
 func TestSessionRequirementUnderALocalValueAppliesAfterTheCommit(t *testing.T) {
 	t.Parallel()
-	client := startReplica(t).connect(noWaitKeywords)
-	client.expect("DO $$ BEGIN SET slipstream.min_lsn = 'F/0'; SET LOCAL slipstream.min_lsn = '0/0'; END $$", "I")
-	client.expect(readCounter, "!72000 I")
+	r := startReplica(t)
+	client := r.connect(longWaitKeywords)
+	client.expect(`DO $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', false),
+		set_config('slipstream.max_staleness', 'off', true); END $$`, "I")
+	r.isPartitioned.Store(true)
+	client.expect("SET slipstream.wait_timeout = 0; "+readCounter, "!72000 I")
 }

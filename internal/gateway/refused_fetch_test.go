@@ -10,8 +10,8 @@ import (
 func TestRefusedFetchClosesItsCursor(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define(`CREATE FUNCTION list_numbers() RETURNS SETOF int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'SELECT generate_series(1, 4)';
-		CREATE FUNCTION read_next(source refcursor, OUT result int) LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS 'BEGIN FETCH source INTO result; END'`)
+	r.define(`CREATE FUNCTION list_numbers() RETURNS SETOF int LANGUAGE sql AS $$ SELECT set_config('slipstream.max_staleness', '0', true); SELECT generate_series(1, 4) $$;
+		CREATE FUNCTION read_next(source refcursor, OUT result int) LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', true); FETCH source INTO result; END $$`)
 	const query = "SELECT * FROM list_numbers()"
 	declare, execute := makeExtendedQuery("DECLARE numbers CURSOR FOR "+query), []pgproto3.FrontendMessage{&pgproto3.Execute{Portal: "numbers", MaxRows: 1}}
 	client := r.connect(longWaitKeywords)

@@ -55,6 +55,7 @@ func (s *session) exchangeRequests() {
 		answered = s.relayResponse(answered)
 	}
 	if s.fatalError == nil {
+		s.finishReports()
 		clear(b.requests)
 		b.requests = b.requests[:0]
 		s.isExecuting.Store(false)
@@ -85,6 +86,7 @@ func (s *session) relayResponse(index int) int {
 	if s.checksSnapshot && !s.hasError && s.precedesSnapshotCheck(index) {
 		s.noteUncheckedResponse(size)
 	}
+	s.checkReports(index, responseType)
 	if pending.consume != nil && (responseType == 'D' || responseType == 't') {
 		message := make([]byte, 0, size)
 		if s.consumeResponse(size, func(piece []byte) { message = append(message, piece...) }) && !s.hasError {
@@ -116,6 +118,9 @@ func (s *session) relayResponse(index int) int {
 		}
 		if isForwarded && responseType == 'D' && pending.returnsSettings && size == len(prefix) {
 			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body, s.server.DefaultMaxStaleness()), false
+		}
+		if isForwarded && responseType == 'T' && isStoredNameDescription(body) {
+			s.clientOutput, isForwarded = appendPublicNameDescription(s.clientOutput, body), false
 		}
 		if isForwarded && s.isCompletionBeforeCheck(index, responseType) {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
@@ -175,7 +180,7 @@ func (s *session) fillBackendBuffer() bool {
 	if len(s.clientOutput) >= flushThreshold && !s.uncheckedResult.isWithheld {
 		s.flushClient()
 	}
-	if s.fatalError == nil {
+	if s.reports.isOutdated = true; s.fatalError == nil {
 		if err := s.backend.reader.Fill(backendBufferSize); err != nil {
 			s.abort(pgwire.NewError(pgerrcode.AdminShutdown, "terminating connection because the replica's store closed it: %v", err))
 		}
@@ -210,14 +215,11 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 
 // relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
 func (s *session) relayNotice(pending *request, body []byte, size int) {
-	if s.consumeRefusalNotice(body, size) || s.consumeAssignmentNotice(pending, body, size) || s.consumeTraceNotice(body, size) {
-		return
-	}
-	isForwarded := pending.mode != responseDiscard && s.checkInterruption()
+	isForwarded := pending.mode != responseDiscard && !isTraceNotice(body) && s.checkInterruption()
 	s.transferResponse(size, isForwarded)
-	lease := s.block.Load().getLease()
-	mayRepeat := s.attempt.state == attemptRepeatable && lease != nil &&
-		(lease.IsOutdated() || pending.requirements != nil && lease.CheckRequirement(pending.requirements.afterError, s.getStatementStart()) != nil)
+	current := s.block.Load()
+	mayRepeat := s.attempt.state == attemptRepeatable && current.getLease() != nil &&
+		(current.lease.IsOutdated() || pending.requirements != nil && current.latestEffects&namesRequirement != 0)
 	if isForwarded && !mayRepeat && !s.mayResetIsolation() {
 		s.flushClient()
 	}
@@ -243,7 +245,12 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	if s.mayResetIsolation() {
 		s.discardUncheckedResult()
 	}
-	s.planTrace.HiddenSeverityCount = 0
+	s.applyFindings()
+	constraint, _ := pgwire.FindErrorField(body, 'n')
+	if schema, _ := pgwire.FindErrorField(body, 's'); string(schema) == refusalSchema {
+		message, _ := pgwire.FindErrorField(body, 'M')
+		s.refuse(string(code), string(message), string(constraint) == guardConstraint)
+	}
 	s.noteComputedNameError(string(code))
 	if s.checkInterruption() && pending.importingLease != nil && string(code) != pgerrcode.QueryCanceled {
 		message, _ := pgwire.FindErrorField(body, 'M')
@@ -256,9 +263,11 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}
-	s.noteGuardError(code, body)
+	if string(constraint) == guardConstraint && !s.hasError {
+		s.noteGuardConflict(string(code))
+	}
 	s.checkPrivilegeError(string(code))
-	if constraint, _ := pgwire.FindErrorField(body, 'n'); pending.requirements != nil && string(constraint) != guardConstraint && !s.hasError {
+	if pending.requirements != nil && string(constraint) != guardConstraint && !s.hasError {
 		s.checkFailedQuery(pending.requirements, string(code), body)
 	}
 	if s.check(s.login.explainRoleError(body)) {

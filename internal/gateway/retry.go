@@ -86,8 +86,8 @@ func (s *session) reserveAttemptMemory(size int) bool {
 	if size <= max(maxIdleBufferSize, a.reservedBytes) {
 		return true
 	}
-	// A repetition is one write, during which nobody reads the trace of a large Parse.
-	if s.block.Load().effects&tracedEffects != 0 && len(a.output) > 0 && size-len(a.output) > maxQueuedBytes ||
+	// A repetition is one write, during which nobody reads the notices that a low client_min_messages makes of a large trace.
+	if s.block.Load().effects&needsTrace != 0 && len(a.output) > 0 && size-len(a.output) > maxQueuedBytes ||
 		!s.server.largeAttempts.TryAcquire(int64(size-a.reservedBytes)) {
 		return false
 	}
@@ -122,12 +122,13 @@ func canRepeatRequests(requests []request) bool {
 	return true
 }
 
-// repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets demand.
+// repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets requirement.
 // wait is optional, and runs in between while the session has no block.
 func (s *session) repeatAttempt(requirement snapshot.FreshnessRequirement, wait func()) bool {
 	a, b, previous := &s.attempt, &s.backend, s.block.Load()
 	a.state, s.hasError, b.values, b.unreportedStatements = attemptFinal, false, nil, nil
 	s.clientOutput, s.withheldCompletion = s.clientOutput[:a.clientOutputIndex], s.withheldCompletion[:0]
+	s.setCommands.outputIndex = min(s.setCommands.outputIndex, a.clientOutputIndex)
 	for _, undone := range slices.Backward(a.requests) {
 		// A Parse of a name that was in use has failed, and has changed nothing.
 		isDuplicate := undone.messageType == 'P' && undone.statementName != "" && undone.previousStatement != nil
@@ -149,8 +150,8 @@ func (s *session) repeatAttempt(requirement snapshot.FreshnessRequirement, wait 
 			s.setStatement(repeated.statementName, repeated.nextStatement)
 		}
 	}
-	if previous.preparedEffects&tracedEffects == 0 {
-		s.finishPlanTracing() // addGainedEffects may have started a trace.
+	if previous.preparedEffects&needsTrace == 0 {
+		s.finishTrace() // addGainedEffects may have started a trace.
 	}
 	return true
 }
@@ -172,12 +173,9 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 	// The recorded requests lack what the new definitions may need.
 	query := &statement.Statement{Words: current.latestWords}
 	found := s.findEffects(query)
-	hasGainedEffects := found&^(previous.effects|dependsOnTransaction|requirementEffects) != 0
+	hasGainedEffects := found&^(previous.effects|dependsOnTransaction|namesRequirement|handlerEffects) != 0
 	if current.effects |= found; s.hasError || hasGainedEffects && !s.addGainedEffects(query, found) {
 		return s.check(errChangedDefinition)
-	}
-	if requirements := s.noteQueryRequirements(query, found); requirements != nil && !slices.Equal(requirements.counted, s.definitionIndex.requirements) {
-		requirements.required.Raise(requirements.expected)
 	}
 	return true
 }
@@ -194,9 +192,6 @@ func (s *session) addGainedEffects(query *statement.Statement, found statementEf
 	current.readsDefinitions = current.readsDefinitions || found&readsDefinitions != 0
 	s.noteResolutionChanges(query, nil)
 	if requirements := s.noteQueryRequirements(query, found); requirements != nil {
-		if !slices.Equal(requirements.counted, s.definitionIndex.requirements) {
-			requirements.required.Raise(requirements.possible)
-		}
 		for index := range a.requests {
 			a.requests[index].requirements = cmp.Or(a.requests[index].requirements, requirements)
 		}

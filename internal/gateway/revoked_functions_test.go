@@ -25,10 +25,9 @@ func TestGatewayCommandsNeedNoPrivilegeOnBuiltinFunctions(t *testing.T) {
 	r := startReplica(t)
 	r.define(runQuerySQL + `CREATE FUNCTION prepare_query() RETURNS int LANGUAGE plpgsql AS 'BEGIN PREPARE created AS TABLE counter; RETURN 1; END';
 		CREATE VIEW versioned AS SELECT value, xmin FROM counter;
-		CREATE FUNCTION read_fresh() RETURNS int LANGUAGE sql SET slipstream.max_staleness = '1h' AS 'TABLE counter';
 		REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA pg_catalog FROM PUBLIC`)
 	client := r.connect(longWaitKeywords)
-	for _, sql := range []string{"TABLE counter", "COPY counter TO STDOUT", "SELECT value FROM versioned", "SELECT read_fresh()"} {
+	for _, sql := range []string{"TABLE counter", "COPY counter TO STDOUT", "SELECT value FROM versioned"} {
 		client.expectInBothProtocols(sql, "1 I")
 	}
 	client.expect("SELECT prepare_query()", "1 I")

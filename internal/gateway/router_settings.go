@@ -66,7 +66,8 @@ func (c *settingChanges) noteName(name string) {
 
 // isGatewaySetting reports whether a lower-case name is one that the gateway assigns, or reports from its own copy.
 func isGatewaySetting(name string) bool {
-	return strings.HasPrefix(name, settingPrefix) || strings.HasPrefix(name, "slipstream_gateway.") || statement.IsTransactionMode(name)
+	return strings.HasPrefix(name, settingPrefix) || strings.HasPrefix(name, "slipstream_gateway.") ||
+		traceDefaults[name] != "" || statement.IsTransactionMode(name)
 }
 
 // noteHiddenAssignments covers the settings that a query with the effects found can change through functions.
@@ -86,7 +87,7 @@ func (s *session) noteHiddenAssignments(query *statement.Statement, found statem
 		return !s.hasError
 	}
 	isComputed := found&computesSQL != 0
-	isInRoutine := isComputed || s.definitionIndex.hasDefinitionWithTrait(query.Words, changesSettings)
+	isInRoutine := isComputed || s.definitionIndex.hasDefinitionWithEffect(query.Words, changesSettings)
 	callsOnlyVisibly := !isInRoutine && query.Command == statement.CommandOther && countWord(query.Words, setConfigWord) == len(query.Assignments)
 	c.hasChangedSettings, c.hasComputedSQL = c.hasChangedSettings || !callsOnlyVisibly, c.hasComputedSQL || isComputed
 	if (isComputed || query.Command == statement.CommandDo) && slices.Contains(query.Words, setWord) || isInRoutine && routines.computesName {

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
@@ -21,10 +19,6 @@ import (
 const (
 	// guardConstraint is the constraint name in the errors of the store's guards that a newer snapshot can pass.
 	guardConstraint = "slipstream_guard"
-	// refusalSchema is the schema name in the notice of slipstream.raise_refusal.
-	refusalSchema = "slipstream_refusal"
-	// unconvertedDetail marks the notice of slipstream.send_unconverted_refusal, which is in the database's encoding.
-	unconvertedDetail = "unconverted"
 	// copyPollInterval is the time between two attempts to read a table that is being copied.
 	copyPollInterval = 20 * time.Millisecond
 )
@@ -135,12 +129,18 @@ func (b *block) addChangedName(name string) {
 	b.changedWords[getNameToken(name)], b.areNamesChecked = true, false
 }
 
+// noteTracedObjects takes plantrace.Findings.ObjectOIDs.
+func (s *session) noteTracedObjects(objectOIDs map[uint32]bool) {
+	for oid, isDefinition := range objectOIDs {
+		if s.noteTracedObject(oid); isDefinition {
+			s.noteTracedDefinition(oid)
+		}
+	}
+}
+
 // noteTracedDefinition records a view or function that the store has used in the current block, perhaps by a computed name.
 func (s *session) noteTracedDefinition(oid uint32) {
 	current := s.block.Load()
-	if requirements := s.backend.requirements; requirements != nil {
-		requirements.addEffects(s.definitionIndex.byOwner[oid]|current.latestEffects&hidesCalls, s.definitionIndex)
-	}
 	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
 		current.addEarlierWord(nodes[0].nameWord)
 		current.addEarlierWord(nodes[0].nameToken)
@@ -187,8 +187,7 @@ func (s *session) checkChangedNames() {
 	}
 	s.addReachableAdditions(current, index.graph, words)
 	current.areNamesChecked = true
-	hasUnknownNames := current.usesUnknownDefinition || current.latestEffects&computesSQL != 0 && (current.latestEffects&hidesTrace != 0 || s.canConversionFail())
-	if current.readsDefinitions && current.hasBarrier || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
+	if current.readsDefinitions && current.hasBarrier || current.usesUnknownDefinition && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}
 }
@@ -203,12 +202,9 @@ func (s *session) checkInterruption() bool {
 	return !s.hasError
 }
 
-// noteGuardError notes the conflict if the first error of a group, whose body is given, is a guard's.
-func (s *session) noteGuardError(code, body []byte) {
-	if constraint, _ := pgwire.FindErrorField(body, 'n'); string(constraint) != guardConstraint || s.hasError {
-		return
-	}
-	if s.attempt.conflict = conflictTableCopy; string(code) == pgerrcode.SerializationFailure {
+// noteGuardConflict notes that the first error of a group, with code, is a guard's that a newer snapshot can pass.
+func (s *session) noteGuardConflict(code string) {
+	if s.attempt.conflict = conflictTableCopy; code == pgerrcode.SerializationFailure {
 		s.attempt.conflict = conflictSchemaChange
 	}
 }
@@ -220,41 +216,6 @@ func (s *session) checkPrivilegeError(code string) {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}
-}
-
-// consumeRefusalNotice fails the group if a notice of size bytes announces a refusal of the store,
-// because a function can catch the error that follows. body may be a prefix.
-func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) {
-	if !isRefusalNotice(body) {
-		return false
-	}
-	body = bytes.Clone(body)
-	s.transferResponse(size, false)
-	readField := func(fieldType byte) string {
-		value, _ := pgwire.FindErrorField(body, fieldType)
-		return string(value)
-	}
-	if readField('D') == unconvertedDetail {
-		if next, _ := s.peekResponse(); next == nil || next[0] == 'N' && isRefusalNotice(next[pgwire.HeaderSize:]) {
-			return true // The same notice follows in the client's encoding, unless its conversion has failed.
-		}
-		for index, character := range body {
-			if character >= utf8.RuneSelf {
-				body[index] = '?'
-			}
-		}
-	}
-	if s.checkInterruption() {
-		s.noteGuardError([]byte(readField('C')), body)
-		s.fail(&pgwire.Error{Code: readField('C'), Message: readField('M'), Hint: readField('H')})
-	}
-	return true
-}
-
-func isRefusalNotice(body []byte) bool {
-	severity, _ := pgwire.FindErrorField(body, 'V')
-	schema, _ := pgwire.FindErrorField(body, 's')
-	return string(severity) == "INFO" && string(schema) == refusalSchema
 }
 
 // resolveConflict queues an attempt that failed in a conflict again on a newer snapshot, and reports whether it has.

@@ -18,9 +18,10 @@
 //     interruptTimeout, by terminating the session if necessary.
 //  6. A transaction moves to a newer snapshot only while the client has received nothing from the
 //     older one. See readAttempt.
+//  7. No result reaches the client before the records that the store has logged for it. See reports.go.
 //
 // A session waits for its client, its backend or a snapshot. Another goroutine ends these waits
-// with a read deadline, a cancel request and a context respectively, and a blocked write with a
+// with a read deadline, a signal and a context respectively, and a blocked write with a
 // write deadline.
 package gateway
 
@@ -48,6 +49,7 @@ import (
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
+	"slipstream/internal/postgres/serverlog"
 	"slipstream/internal/snapshot"
 	"slipstream/internal/textfile"
 )
@@ -96,6 +98,7 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// Store returns the store's address, or the reason why it accepts no clients.
 	Store           func() (StoreAddress, error)
+	StoreLog        *serverlog.Log
 	ParallelWorkers ParallelWorkerFinder
 	Routers         RouterConfig
 
@@ -138,8 +141,8 @@ type Server struct {
 
 // Listen validates config and opens the listening socket.
 func Listen(config Config) (*Server, error) {
-	if config.Publisher == nil || config.Store == nil || config.ParallelWorkers == nil {
-		return nil, errors.New("gateway: Config.Publisher, Config.Store and Config.ParallelWorkers are required")
+	if config.Publisher == nil || config.Store == nil || config.StoreLog == nil || config.ParallelWorkers == nil {
+		return nil, errors.New("gateway: Config.Publisher, Config.Store, Config.StoreLog and Config.ParallelWorkers are required")
 	}
 	if config.MaxSnapshotAge < 0 || config.MaxConnections < 0 {
 		return nil, fmt.Errorf("gateway: the maximum snapshot age (%s) and connection count (%d) must not be negative",

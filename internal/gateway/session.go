@@ -12,7 +12,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/pgwire"
@@ -71,7 +70,7 @@ type session struct {
 	// roleAnalysis belongs to the latest statement that may have assigned the role.
 	roleAnalysis analysis
 	// definitionIndex is the one that findEffects has used last.
-	definitionIndex    *traitIndex
+	definitionIndex    *effectIndex
 	parameters         []reportedParameter
 	hasParameterReport bool
 	// hasTransactionTimeout is set on stores that know that setting.
@@ -79,7 +78,8 @@ type session struct {
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
 	checksSnapshot  bool
 	uncheckedResult uncheckedResult
-	planTrace       plantrace.Trace
+	reports         backendReports
+	setCommands     setCommandCheck
 	// withheldCompletion is the last message of a query's result, until its checks have passed.
 	withheldCompletion []byte
 
@@ -320,6 +320,7 @@ func (s *session) finishGroup() {
 	} else {
 		s.endTransaction(true)
 	}
+	s.checkFailedSetCommands()
 	s.reportToRouter()
 	s.restartIdleTimer()
 	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
@@ -409,7 +410,7 @@ func (s *session) warn(warning *pgwire.Error) {
 
 func (s *session) flushClient() {
 	s.attempt.endRepeatability()
-	s.uncheckedResult.isBuffered = false
+	s.uncheckedResult.isBuffered, s.setCommands.isBuffered = false, false
 	if len(s.clientOutput) > 0 && !s.isClientOutputClosed {
 		if _, err := s.client.Write(s.clientOutput); err != nil {
 			s.isClientOutputClosed = true
@@ -431,10 +432,18 @@ func (s *session) close() {
 		}
 		_ = s.backend.conn.Close()
 	}
+	if s.reports.subscription != nil {
+		s.reports.subscription.Close()
+	}
 	s.releaseBlock()
 	s.releaseMessageMemory()
 	s.releaseAttemptMemory()
 	s.isCancelPending.Store(false)
+	if s.mutex.Lock(); s.backend.process != nil {
+		_ = s.backend.process.Release()
+		s.backend.process = nil
+	}
+	s.mutex.Unlock()
 	if cause := s.termination.Load(); cause != nil {
 		s.fatalError = cause
 	}

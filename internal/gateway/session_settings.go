@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"strings"
 	"time"
 
@@ -48,6 +49,9 @@ func (s *session) noteAssignments(assignments []statement.Assignment) (isUncheck
 		}
 		s.settings.isCurrent, s.transaction.changedSettings = false, true
 		isUnchecked = isUnchecked || !assignment.Name.IsKnown || !assignment.Value.IsKnown && !assignment.IsReset
+		if name == statement.AllSettings {
+			s.block.Load().needsCommitCheck = true // verifyBlock ends the trace that it starts.
+		}
 		if name == minLSNSetting {
 			s.settings.minPositionStatedAt = snapshot.Now() // An equal value can be from another timeline.
 		}
@@ -69,7 +73,7 @@ func (s *session) readSettings() bool {
 
 func (s *session) showSettings() (settingValues, bool) {
 	for _, name := range settingNames {
-		s.backend.queueCommand(command{sql: "SHOW " + name}, responseCollect)
+		s.backend.queueCommand(command{sql: "SHOW " + statement.GetStoredName(name)}, responseCollect)
 	}
 	s.backend.queueRowQuery("SHOW "+connectionCheckSetting, func(values []string) { s.checksClientConnection.Store(values[0] != "0") })
 	ok := s.drain()
@@ -92,4 +96,15 @@ func (s *session) getRequirement(defaultMaxStaleness time.Duration) snapshot.Fre
 func appendSettingsRow(output, body []byte, defaultMaxStaleness time.Duration) []byte {
 	encodeValue := func(value string) string { return pgwire.EncodeUint32(uint32(len(value))) + value }
 	return pgwire.AppendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(FormatMaxStaleness(defaultMaxStaleness))))
+}
+
+// storedNameDescription starts the RowDescription of a SHOW of one of the gateway's settings.
+const storedNameDescription = "\x00\x01" + statement.StoredSettingPrefix
+
+func isStoredNameDescription(body []byte) bool {
+	return bytes.HasPrefix(body, []byte(storedNameDescription))
+}
+
+func appendPublicNameDescription(output, body []byte) []byte {
+	return pgwire.AppendMessage(output, 'T', "\x00\x01", settingPrefix, string(body[len(storedNameDescription):]))
 }

@@ -1,58 +1,49 @@
 package gateway
 
 import (
-	"regexp"
-	"slices"
-	"strings"
+	"github.com/jackc/pgerrcode"
 
-	"slipstream/internal/gateway/statement"
-	"slipstream/internal/snapshot"
+	"slipstream/internal/pgwire"
 )
 
-// The store reports no SET command. The gateway finds a constant one in the code, and a computed one in the trace.
+// The store reports no SET command, so inside a query only set_config can state a freshness requirement. The store has the
+// gateway's settings under other names (statement.StoredSettingPrefix), and only such a command assigns the public ones.
+// A backend creates a custom parameter at its first assignment, and no rollback, RESET or handler removes it.
+// That proves the command, but only once, so the session ends.
 
-var (
-	// constantCommandPattern captures the setting and the value of a SET command of a requirement, also inside a string constant.
-	constantCommandPattern = regexp.MustCompile(
-		`(?i)\bset\s+(?:local\s+|session\s+)?"?slipstream"?\."?(max_staleness|min_lsn)"?\s*(?:=|to\b)\s*(?:'+(\w[\w./ ]*)'|"?(\d[\w./]*))`)
-	settingCommandPattern = regexp.MustCompile(`(?i)\b(?:re)?set\s+(?:local\s+|session\s+)?"?slipstream"?\."?(max_staleness|min_lsn)\b|\breset\s+all\b`)
-)
+var errSetCommand = &pgwire.Error{Code: pgerrcode.FeatureNotSupported,
+	Message: "terminating connection because a function or DO block ran SET or RESET on a slipstream parameter",
+	Hint:    "Inside a query, state a freshness requirement with set_config, as in set_config('slipstream.max_staleness', '0', true)."}
 
-// findCommandRequirement returns the requirement of the SET commands with constant values in source.
-func findCommandRequirement(source string) snapshot.FreshnessRequirement {
-	requirement := noRequirement
-	for _, match := range constantCommandPattern.FindAllStringSubmatch(source, -1) {
-		requirement.Raise(parseRequirement(settingPrefix+statement.LowerASCII(match[1]), match[2]+match[3]))
+// setCommandCheck is the state of that check.
+type setCommandCheck struct {
+	// isDue is set from a query that may change settings to the next check.
+	isDue bool
+	// outputIndex is where that query's responses start in session.clientOutput, if isBuffered is set.
+	outputIndex int
+	isBuffered  bool
+}
+
+// finishSetCommandCheck takes the result of slipstream.has_run_set_command.
+func (s *session) finishSetCommandCheck(result string) bool {
+	check := s.setCommands
+	if s.setCommands = (setCommandCheck{}); result == "t" {
+		if check.isBuffered {
+			s.clientOutput = s.clientOutput[:check.outputIndex]
+		}
+		s.abort(errSetCommand)
 	}
-	return requirement
+	return s.fatalError == nil
 }
 
-// mayAssignSetting takes the name of a requirement's setting, in lower case and without its prefix.
-func mayAssignSetting(source, name string) bool {
-	return slices.ContainsFunc(settingCommandPattern.FindAllStringSubmatch(source, -1),
-		func(match []string) bool { return match[1] == "" || strings.EqualFold(match[1], name) })
-}
-
-// addTracedCommand takes the context of a utility statement's trace, whose first entry quotes the statement.
-// PL/pgSQL analyzes a constant statement only once in a session, so only the others count.
-func (d *queryRequirements) addTracedCommand(traceContext string) {
-	sql, callers, _ := strings.Cut(traceContext, "\"\nPL/pgSQL function ")
-	if caller, _, _ := strings.Cut(callers, "\n"); strings.HasSuffix(caller, " at SQL statement") || strings.HasPrefix(sql, "SQL function ") {
+// checkFailedSetCommands ends a group. It covers a query whose error has prevented verifyBlock, once the store has rolled it back.
+func (s *session) checkFailedSetCommands() {
+	if !s.setCommands.isDue || s.backend.status != 'I' || s.fatalError != nil {
 		return
 	}
-	d.addAssignment(findCommandRequirement(sql))
-	d.computesStaleness = d.computesStaleness || mayAssignSetting(sql, "max_staleness")
-	d.computesMinLSN = d.computesMinLSN || mayAssignSetting(sql, "min_lsn")
-}
-
-// getErasedCommands returns the requirement of those of the statement's constant SET commands that a computed one may have replaced.
-func (d *queryRequirements) getErasedCommands() snapshot.FreshnessRequirement {
-	erased := noRequirement
-	if d.computesStaleness {
-		erased.MaxStaleness = d.commandRequirement.MaxStaleness
-	}
-	if d.computesMinLSN {
-		erased.MinPosition = d.commandRequirement.MinPosition
-	}
-	return erased
+	hadError := s.hasError
+	s.hasError, s.isRollingBack = false, true
+	s.backend.queueRowQuery("SELECT slipstream.has_run_set_command()", func(values []string) { s.finishSetCommandCheck(values[0]) })
+	s.drain()
+	s.hasError, s.isRollingBack = s.hasError || hadError, false
 }

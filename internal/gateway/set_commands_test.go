@@ -2,55 +2,67 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-
-	"slipstream/internal/testsupport"
 )
 
-func TestLaterCommandCannotEraseASetCommand(t *testing.T) {
+// requireLatestSQL is a statement of PL/pgSQL, and with SELECT in place of PERFORM one of SQL.
+const requireLatestSQL = "PERFORM set_config('slipstream.max_staleness', '0', true);"
+
+func (r *testReplica) expectSetCommandError(sql string, keywords ...string) {
+	r.t.Helper()
+	for _, messages := range listProtocolForms(sql) {
+		client := r.connect(append(keywords, noWaitKeywords)...)
+		client.send(messages...)
+		if client.expectResponse(sql, "!0A000 closed"); !strings.Contains(client.lastError.Hint, "set_config") {
+			r.t.Errorf("%s: the hint %q does not name set_config", sql, client.lastError.Hint)
+		}
+	}
+}
+
+func TestSetCommandIsAnErrorHoweverItIsReached(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.define(`CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL slipstream.max_staleness = 0; END';
-		CREATE FUNCTION require_lsn(lsn text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL slipstream.min_lsn = %L', lsn); END $$;
-		CREATE FUNCTION assign(name text, value text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET LOCAL %s TO %L', name, value); END $$`)
-	const refused, staleness = "!72000 I", "'slipstream.max_' || 'staleness'"
-	const restoreStaleness = "EXECUTE format('SET LOCAL slipstream.max_staleness = %L', '2h')"
-	callers := []struct{ requirement, restoration, expected string }{
-		{"PERFORM require_latest()", restoreStaleness, refused},
-		{"PERFORM require_latest()", "PERFORM assign(" + staleness + ", '1h')", refused},
-		{"PERFORM require_latest()", "EXECUTE 'RESET ' || " + staleness, refused},
-		{"PERFORM require_latest()", "EXECUTE 'RESET A' || 'LL'", refused},
-		{"PERFORM require_lsn('F/0')", "PERFORM require_lsn('0/0')", refused},
-		{"PERFORM assign(" + staleness + ", '0')", "PERFORM assign(" + staleness + ", '2h')", refused},
-		{"SET LOCAL slipstream.max_staleness = 0", restoreStaleness, refused},
-		{"/* SET LOCAL slipstream.max_staleness = 0; */ NULL", "RESET slipstream.max_staleness", "I"},
-		{"IF false THEN PERFORM read_and_reset(); END IF", "NULL", "I"},
-		{"PERFORM assign(" + staleness + ", '1h')", restoreStaleness, "I"},
-		{"IF false THEN PERFORM require_latest(); END IF", "PERFORM assign('work_mem', '1MB')", "I"},
-		{"IF false THEN SET LOCAL slipstream.max_staleness = 0; ELSE SET LOCAL slipstream.max_staleness = '1h'; END IF", "EXECUTE 'SELECT 1'", "I"},
-		{"SET LOCAL slipstream.max_staleness = 0; IF true THEN RESET slipstream.max_staleness; END IF", "NULL", "I"},
+	r.define(fmt.Sprintf(indirectCallsSQL, "SET LOCAL slipstream.max_staleness = 0"))
+	for _, sql := range indirectCalls {
+		r.expectSetCommandError(sql)
 	}
-	for index, caller := range callers {
-		r.define(fmt.Sprintf("CREATE FUNCTION caller_%d(OUT result int) LANGUAGE plpgsql AS $$ BEGIN %s; result := (TABLE counter); %s; END $$", index, caller.requirement, caller.restoration))
+	r.expectSetCommandError(indirectCalls[2], "client_encoding=WIN1252")
+
+	// The store cannot answer before the rollback.
+	for _, rollback := range []string{"ROLLBACK", "ROLLBACK TO first"} {
+		client := r.connect(noWaitKeywords)
+		client.expect("BEGIN; SAVEPOINT first; SELECT state()", "!22012 E")
+		client.expect(rollback, "!0A000 closed")
 	}
-	r.define(`CREATE FUNCTION call_quietly() RETURNS int SET client_min_messages = error RETURN caller_0();
-		CREATE FUNCTION read_and_reset(OUT result int) LANGUAGE plpgsql AS $$ BEGIN
-		SET LOCAL slipstream.max_staleness = 0; result := (TABLE counter); RESET slipstream.max_staleness; END $$`)
-	r.isPartitioned.Store(true)
-	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0")
-	for index, caller := range callers {
-		client.expectInBothProtocols(fmt.Sprintf("SELECT WHERE caller_%d() < 0", index), caller.expected)
+}
+
+func TestSetCommandIsAnErrorInEveryForm(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION with_clause() RETURNS int LANGUAGE sql SET slipstream.min_lsn = 'F/0' AS 'TABLE counter';
+		CREATE FUNCTION in_sql() RETURNS int LANGUAGE sql AS 'SET slipstream.confirm_min_lsn = off; TABLE counter';
+		CREATE DOMAIN checked AS int CHECK (in_sql() = 1); CREATE TYPE wrapper AS (field checked)`)
+	for _, code := range []string{
+		"SET LOCAL slipstream.max_staleness = 0; PERFORM FROM counter; RESET ALL", "RESET slipstream.wait_timeout",
+		`SET "SlipStream"."MIN_lsn" = 'F/0'`, "EXECUTE 'SE' || 'T slipstream.max_' || 'staleness = 0'",
+	} {
+		r.expectSetCommandError("DO $$ BEGIN " + code + "; END $$")
 	}
-	client.expectInBothProtocols("DO $$ BEGIN SET LOCAL slipstream.max_staleness = 0; PERFORM FROM counter; "+restoreStaleness+"; END $$", refused)
-	for _, sql := range []string{"SELECT WHERE read_and_reset() < 0", "SELECT WHERE call_quietly() < 0", "SET client_encoding = LATIN1; SELECT WHERE caller_0() < 0"} {
-		var err error
-		if actual := client.query(sql); actual != refused {
-			err = fmt.Errorf("%s gave %q", sql, actual)
-		}
-		testsupport.ExpectKnownIssue(t, "A function can erase its own SET of a demand", `gave "I"`, err)
+	for _, sql := range []string{"SELECT with_clause()", "SELECT in_sql()", "SELECT ROW(1)::wrapper"} {
+		r.expectSetCommandError(sql)
 	}
-	r.isPartitioned.Store(false)
-	r.expectNextCounter(r.connect(longWaitKeywords), " I", &pgproto3.Query{String: "SELECT caller_0()"})
+
+	client := r.connect("options='-c slipstream.max_staleness=1h --slipstream.wait-timeout=5s -c app.text=a\\\\ b' slipstream.min_lsn=0/1")
+	client.expectInBothProtocols(`DO $$ BEGIN IF false THEN SET slipstream.max_staleness = 0; END IF; SET LOCAL work_mem = '1MB'; RESET ALL; END $$`, "I")
+	client.expectInBothProtocols("SELECT current_setting((SELECT 'Slipstream.max_staleness' FROM counter)), current_setting('app.text'), random() < 2", "1h a b t I")
+	client.expectInBothProtocols("SELECT set_config((SELECT 'SLIPSTREAM.wait_timeout'), (random() * 0)::text, true), current_setting('slipstream.min_lsn')", "0 0/1 I")
+	client.expectInBothProtocols(`SET"slipstream" . wait_timeout FROM CURRENT ; SHOW slipstream.wait_timeout`, "5s I")
+	client.send(&pgproto3.Query{String: "SHOW slipstream.min_lsn"})
+	message, err := client.conn.Frontend().Receive()
+	if description, ok := message.(*pgproto3.RowDescription); !ok || string(description.Fields[0].Name) != minLSNSetting {
+		t.Errorf("SHOW gave %+v and %v, expected the column %s", message, err, minLSNSetting)
+	}
 }

@@ -20,7 +20,7 @@ import (
 const DefaultMaxStaleness = 2 * time.Second
 
 const (
-	settingPrefix       = "slipstream."
+	settingPrefix       = statement.SettingPrefix
 	maxStalenessSetting = settingPrefix + "max_staleness"
 	minLSNSetting       = settingPrefix + "min_lsn"
 	confirmationSetting = settingPrefix + "confirm_min_lsn"
@@ -132,6 +132,9 @@ func checkAssignments(assignments []statement.Assignment) *pgwire.Error {
 		keepsMode := name == "transaction_read_only" && assignment.Value.IsKnown && booleanValues[statement.LowerASCII(assignment.Value.Value)]
 		if statement.IsTransactionMode(name) && !keepsMode {
 			err = pgwire.NewError(pgerrcode.ActiveSQLTransaction, "parameter %q cannot be changed on a replica", name)
+		}
+		if name == notificationTraceSetting && !assignment.IsReset {
+			err = errAlteredTrace
 		}
 		if err != nil {
 			return err

@@ -194,16 +194,16 @@ func TestInvalidSettingsAreErrors(t *testing.T) {
 	r := startReplica(t)
 	client := r.connect()
 	for sql, expected := range map[string]string{
-		"SET slipstream.max_stalenes = '1s'":                                 "!42704 I",
-		"RESET slipstream.max_stalenes":                                      "!42704 I",
-		"SHOW slipstream.max_stalenes":                                       "!42704 I",
-		"SELECT 1, set_config('slipstream.max_stalenes', 'a' || 'b', false)": "!42704 I",
-		"SET slipstream.max_staleness = 'banana'":                            "!22023 I",
-		"SET slipstream.max_staleness = -1":                                  "!22023 I",
-		"SET slipstream.wait_timeout = off":                                  "!22023 I",
-		"SET slipstream.min_lsn = '12'":                                      "!22023 I",
-		"SELECT set_config('slipstream.min_lsn', 'ban' || 'ana', false)":     "banana !22023 I",
-		"DO $$ BEGIN SET slipstream.wait_timeout = 'banana'; END $$":         "!22023 I",
+		"SET slipstream.max_stalenes = '1s'":                                                 "!42704 I",
+		"RESET slipstream.max_stalenes":                                                      "!42704 I",
+		"SHOW slipstream.max_stalenes":                                                       "!42704 I",
+		"SELECT 1, set_config('slipstream.max_stalenes', 'a' || 'b', false)":                 "!42704 I",
+		"SET slipstream.max_staleness = 'banana'":                                            "!22023 I",
+		"SET slipstream.max_staleness = -1":                                                  "!22023 I",
+		"SET slipstream.wait_timeout = off":                                                  "!22023 I",
+		"SET slipstream.min_lsn = '12'":                                                      "!22023 I",
+		"SELECT set_config('slipstream.min_lsn', 'ban' || 'ana', false)":                     "banana !22023 I",
+		"DO $$ BEGIN PERFORM set_config('slipstream.wait_timeout', 'banana', false); END $$": "!22023 I",
 	} {
 		client.expect(sql, expected)
 		client.expectPipeline([]string{sql}, expected)
@@ -218,14 +218,14 @@ func TestInvalidSettingsAreErrors(t *testing.T) {
 	r.expectLoginError("42704", "options='-c slipstream.max_stalenes=1s'")
 	r.expectLoginError("22023", "options='-cslipstream.max_staleness=banana'")
 	r.expectLoginError("22023", "slipstream.min_lsn=banana")
-	r.exec("ALTER ROLE reader SET slipstream.wait_timout = '1s'")
+	r.exec("ALTER ROLE reader SET slipstream_session.wait_timout = '1s'")
 	r.expectLoginError("42704")
 }
 
 func TestDefaultsOfRoleDatabaseAndConnection(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.exec("ALTER ROLE reader SET slipstream.min_lsn = 'F/0'; ALTER DATABASE " + pgtest.Database + " SET slipstream.wait_timeout = '10ms'")
+	r.exec("ALTER ROLE reader SET slipstream_session.min_lsn = 'F/0'; ALTER DATABASE " + pgtest.Database + " SET slipstream_session.wait_timeout = '10ms'")
 	client := r.connect()
 	client.expect(showSettings+"; "+readCounter, "2s F/0 10ms !72000 I")
 	client.expect("SET slipstream.min_lsn = '0/1'; "+readCounter, "1 I")

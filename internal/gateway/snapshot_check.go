@@ -54,6 +54,7 @@ func (s *session) mayResetIsolation() bool {
 func (s *session) discardUncheckedResult() {
 	if s.uncheckedResult.isBuffered && !s.hasError {
 		s.clientOutput = s.clientOutput[:s.uncheckedResult.outputIndex]
+		s.setCommands.outputIndex = min(s.setCommands.outputIndex, len(s.clientOutput))
 	}
 	s.uncheckedResult = uncheckedResult{}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/postgres/serverlog"
 )
 
 // storePool keeps the servers of finished tests, because initdb takes longer than most tests.
@@ -51,7 +52,10 @@ func acquireStore(t testing.TB) *pgtest.Server {
 	t.Helper()
 	server := takeIdleStore()
 	if server == nil {
-		server = pgtest.Start(poolOwner{t}, map[string]string{"max_prepared_transactions": "2", "max_connections": "400", "log_min_messages": "fatal"})
+		server = pgtest.Start(poolOwner{t}, map[string]string{
+			"max_prepared_transactions": "2", "max_connections": "400", "log_min_messages": "log",
+			"log_min_error_statement": "panic", "log_line_prefix": serverlog.FixedSettings["log_line_prefix"],
+		})
 	} else {
 		resetStore(t, server)
 	}

@@ -170,14 +170,14 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 	if query.HeldCursor != "" {
 		s.materializeCursor(query)
 	}
-	s.finishPlanTracing()
+	s.finishTrace()
 	if !query.HasEffects && !effects.isPossible && current.latestEffects&changesSettings == 0 {
 		return
 	}
 	for index := queryIndex; index < len(b.requests); index++ {
 		b.requests[index].precedesRequirementCheck = true
 	}
-	s.finishCallCounting()
+	s.setCommands.outputIndex, s.setCommands.isBuffered = len(s.clientOutput), true
 	b.forgetBoundaries()
 	current.hasUncheckedEffects, s.transaction.needsCommit = true, true
 	isPrepare := query.Command == statement.CommandPrepare
@@ -282,6 +282,7 @@ func (s *session) executeSavepoint(next *statement.Statement) {
 	}
 	if next.Kind == statement.RollbackToSavepoint {
 		s.login.resolution.invalidateRole()
+		s.block.Load().hasUncheckedEffects = s.block.Load().hasUncheckedEffects || s.setCommands.isDue
 	}
 	s.extendPrologue(executed)
 }
@@ -293,6 +294,7 @@ func (s *session) discardAll() {
 	}
 	s.rollbackBlock()
 	s.backend.queueBoundaryCommand("DISCARD ALL")
+	s.queueMark(endTraceSQL, 0, 0)
 	s.router.hasChangedSettings = true
 	s.router.noteCommit()
 	s.backend.forgetBoundaries()
@@ -358,12 +360,8 @@ func (s *session) queueCommit() {
 	if current.isUnverified = current.isUnverified || current.needsCommitCheck; !s.verifyBlock() {
 		return
 	}
-	found := s.block.Load().effects
-	if found&changesSettings != 0 {
+	if s.block.Load().effects&changesSettings != 0 {
 		s.transaction.changedSettings = true // A local value can hide the session's new one from verifyBlock.
-	}
-	if found&(usesNotifications|computesSQL) != 0 {
-		s.backend.queueBoundaryCommand("UNLISTEN *") // A function can hide its LISTEN from the trace.
 	}
 	s.backend.queueBoundaryCommand("COMMIT")
 	s.router.noteCommit()

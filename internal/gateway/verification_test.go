@@ -75,7 +75,7 @@ func TestNotificationsInsideCodeAreRefused(t *testing.T) {
 		client.expectInBothProtocols(sql, "!25006 I")
 	}
 	client.expectInBothProtocols("SELECT announce(false) ; SHOW client_min_messages", "1 notice I")
-	client.query("DO 'BEGIN SET LOCAL client_min_messages = error; LISTEN channel; END'")
+	client.expect("DO 'BEGIN SET LOCAL client_min_messages = error; RESET ALL; LISTEN channel; END'", "!25006 I")
 	client.expect("SELECT count(*) FROM pg_listening_channels()", "0 I")
 }
 

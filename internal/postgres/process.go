@@ -51,16 +51,16 @@ func (s *Server) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer logFile.Close()
 	logOffset, _ := logFile.Seek(0, io.SeekEnd) // It is zero unless the log is a regular file.
 
 	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.getClusterName())
-	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Pdeathsig = syscall.SIGINT
 	exited := make(chan struct{})
 	markExited := sync.OnceFunc(func() { close(exited) })
 	exitResult := make(chan error, 1)
+	defer s.attachLog(command, logFile, exited)()
 	if err := subprocess.Start(command, func(err error) { exitResult <- err; markExited() }); err != nil {
+		markExited()
 		return fmt.Errorf("start PostgreSQL: %w", err)
 	}
 	s.mutex.Lock()
@@ -84,6 +84,7 @@ func (s *Server) Start(ctx context.Context) error {
 		}
 		select {
 		case <-exited:
+			s.waitForLogFile()
 			log, _ := os.ReadFile(s.LogPath())
 			log = log[min(int(logOffset), len(log)):]
 			failure := fmt.Errorf("PostgreSQL in %s exited during start-up: %s", s.config.Directory, getLastLines(log))
@@ -187,6 +188,7 @@ func (s *Server) Kill() {
 		time.Sleep(pollInterval)
 	}
 	s.removeSharedMemory(killedPostmaster)
+	s.waitForLogFile()
 }
 
 // IsStoppedByKill reports whether Kill has stopped the process, and therefore also ends it.

@@ -18,6 +18,8 @@ import (
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres/serverlog"
 )
 
 // ChildDirectory is Config.Directory as the programs started by Server.NewCommand see it.
@@ -48,6 +50,8 @@ type Config struct {
 	// RecoversByPromotion ends a crash recovery without waiting for a checkpoint, on a new timeline.
 	// It needs wal_level = replica and hot_standby = off.
 	RecoversByPromotion bool
+	// CapturesLog passes the server's log through Server.Log, which overrides serverlog.FixedSettings.
+	CapturesLog bool
 }
 
 // Server is a PostgreSQL data directory and, between Start and its exit, the server on it.
@@ -55,6 +59,7 @@ type Server struct {
 	config     Config
 	directory  *os.File
 	credential *syscall.Credential // nil unless this process runs as root
+	log        *serverlog.Log      // nil without Config.CapturesLog
 	// clusterName appears in the title of each of the server's processes and identifies them.
 	clusterName atomic.Pointer[string]
 	// programs has the process ids of RunProgram as its keys.
@@ -71,6 +76,8 @@ type Server struct {
 	exited  chan struct{}
 	// markExited closes exited, and is idempotent.
 	markExited func()
+	// logCopied is closed when the log file has the lines of the latest run. It is nil without Config.CapturesLog.
+	logCopied chan struct{}
 }
 
 // Open creates the server's directory if necessary. The caller must be its only user.
@@ -85,8 +92,16 @@ func Open(config Config) (*Server, error) {
 	if server.directory, err = server.openDirectory(); err != nil {
 		return nil, err
 	}
+	if config.CapturesLog {
+		if server.log, err = serverlog.New(cmp.Or(config.Settings["log_min_messages"], "warning")); err != nil {
+			return nil, errors.Join(err, server.directory.Close())
+		}
+	}
 	return server, nil
 }
+
+// Log returns the log of all runs of the server, or nil without Config.CapturesLog.
+func (s *Server) Log() *serverlog.Log { return s.log }
 
 // openDirectory creates Config.Directory if necessary, and derives the cluster name from it.
 func (s *Server) openDirectory() (*os.File, error) {
@@ -155,7 +170,9 @@ func (s *Server) changeOwner(path string) error {
 
 // Close stops the server and releases the directory.
 func (s *Server) Close() error {
-	s.Stop()
+	if s.Stop(); s.log != nil {
+		_ = s.log.Close() // A memfd has nothing to flush.
+	}
 	return s.directory.Close()
 }
 

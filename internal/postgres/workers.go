@@ -12,7 +12,7 @@ var workerRegistration = regexp.MustCompile(`registering background worker "(.*)
 // ListPreloadedWorkers returns the names of the background workers that the shared_preload_libraries of config register.
 // It starts an empty server in config.Directory, in which no worker can run, and removes that directory.
 func ListPreloadedWorkers(ctx context.Context, config Config) (names []string, err error) {
-	config.Settings = maps.Clone(config.Settings)
+	config.Settings, config.CapturesLog = maps.Clone(config.Settings), false
 	maps.Copy(config.Settings, map[string]string{
 		"max_worker_processes": "0", "max_logical_replication_workers": "0", "shared_buffers": "16MB", "wal_buffers": "1MB",
 		"log_min_messages": "debug1", "log_destination": "stderr", "logging_collector": "off", "lc_messages": "C",

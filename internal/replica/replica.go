@@ -165,6 +165,7 @@ func Run(ctx context.Context, config Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector{n})
 	if n.gateway, err = gateway.Listen(gateway.Config{
+		StoreLog:      n.server.Log(),
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
@@ -220,7 +221,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.serverConfig = postgres.Config{
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser, RecoversByPromotion: true,
-		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
+		CapturesLog: true,
+		Settings:    settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	if n.server, err = postgres.Open(n.serverConfig); err != nil {
 		return err

@@ -8,7 +8,9 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/datadir"
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/postgres"
+	"slipstream/internal/postgres/serverlog"
 	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
@@ -49,6 +51,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"superuser_reserved_connections": strconv.Itoa(reservedConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections + reservedConnections),
 	}
+	maps.Copy(required, serverlog.FixedSettings) // The gateway reads the store's log.
 	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)
 	if config.Medium.Kind == storefiles.Memory {
 		freeDiskBytes = 0 // The WAL is in memory too, and gets the least room.
@@ -84,7 +87,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {
 			return nil, fmt.Errorf("the store setting %s cannot be changed: the replica depends on it", name)
 		}
-		settings[name] = value
+		settings[statement.GetStoredName(name)] = value
 	}
 	maps.Copy(settings, required)
 	return settings, nil

@@ -102,8 +102,9 @@ func listGrantees(lists []description.NamedPrivileges) (roles []uint32) {
 	return roles
 }
 
-// isGrantableParameterSQL excludes the parameters that the store lacks, and those that can load code or hide damage.
-const isGrantableParameterSQL = `SELECT coalesce((SELECT category !~ 'Developer Options|Preloading' AND name !~ '_path$' FROM pg_settings WHERE lower(name) = $1), strpos($1, '.') > 0)`
+// isGrantableParameterSQL excludes the parameters that the store lacks, and those that can load code, hide damage or silence the store's reports.
+const isGrantableParameterSQL = `SELECT coalesce((SELECT category !~ 'Developer Options|Preloading'
+	AND name !~ '_path$|^log_(min_messages|error_verbosity)$' FROM pg_settings WHERE lower(name) = $1), strpos($1, '.') > 0)`
 
 func (r *reconciler) reconcileParameterPrivileges(ctx context.Context, database *object) error {
 	for name, privileges := range mapPrivileges(cmp.Or(database.previous, &description.Definition{}).ParameterPrivileges, database.ParameterPrivileges) {

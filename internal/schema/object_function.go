@@ -22,10 +22,17 @@ const stringBodyMarker = "\nAS $"
 
 func (o *object) hasStringBody() bool { return strings.Contains(o.Create, stringBodyMarker) }
 
-// checkBodyKeywords fails if the store's version would read a name in a function's string body as a keyword.
+// freshnessClausePattern matches a SET clause, in the result of pg_get_functiondef, of one of the gateway's settings.
+var freshnessClausePattern = regexp.MustCompile(`(?im)^ SET "slipstream\.`)
+
+// checkFunction fails for a freshness requirement that the gateway would not see, and if the store's
+// version would read a name in a function's string body as a keyword.
 // Such a body has no bindings, because it is parsed when it is called.
-func (s session) checkBodyKeywords(function *object) error {
-	_, body, _ := strings.Cut(function.Create, stringBodyMarker)
+func (s session) checkFunction(function *object) error {
+	header, body, _ := strings.Cut(function.Create, stringBodyMarker)
+	if freshnessClausePattern.MatchString(header) {
+		return pgclient.UnsupportedError("a SET clause cannot state a freshness requirement; call set_config in its body instead")
+	}
 	for version := function.MajorVersion + 1; function.MajorVersion != 0 && version <= s.getMajorVersion(); version++ {
 		if pattern := newKeywordPatterns[version]; pattern != nil && pattern.MatchString(body) {
 			return pgclient.UnsupportedError(fmt.Sprintf("its body contains %s, which is a keyword in this replica's PostgreSQL %d; quote or qualify that name",
@@ -51,7 +58,7 @@ func (r *reconciler) replaceFunction(ctx context.Context, function *object) erro
 			if location, err := pgclient.QueryValue[string](ctx, r.conn, locationQuery, function.storeOID); err != nil || location == oldLocation {
 				return cmp.Or[error](err, pgclient.UnsupportedError("its text names another function"))
 			}
-			return cmp.Or(r.checkBodyKeywords(function), r.checkObjectBindings(ctx, function))
+			return cmp.Or(r.checkFunction(function), r.checkObjectBindings(ctx, function))
 		})
 	})
 	if function.setFailure(failure); failure == "" || wasPlaceholder {

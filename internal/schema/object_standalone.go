@@ -27,7 +27,7 @@ func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(r.checkBodyKeywords(o), r.checkBindings(ctx, o, systemCatalogs[o.Class].table, oid, 0))
+		return cmp.Or(r.checkFunction(o), r.checkBindings(ctx, o, systemCatalogs[o.Class].table, oid, 0))
 	})
 }
 

@@ -73,7 +73,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 		UNION SELECT class, oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL
 		UNION SELECT class, oid, 0 FROM slipstream.object
 		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'
-			OR class = 'extension' AND error <> '' AND NOT definition ? 'memberSignatures'
+			OR class = 'extension' AND error <> '' AND NOT definition ?& '{memberSignatures,memberNames}'
 			OR class = 'type' AND definition ->> 'kind' = 'r' AND NOT definition ? 'multirange'
 			OR class = 'function' AND definition ->> 'kind' = 'a' AND strpos(definition ->> 'create', '`+movingAggregateClause+`') = 0
 		ORDER BY oid`)

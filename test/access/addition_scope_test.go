@@ -2,7 +2,6 @@ package access
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 
@@ -83,10 +82,5 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 			t.Errorf("after %s: %s: got %q, expected %q", step.change, step.query, actual, step.expected)
 		}
 	}
-	var checkErr error
-	if actual := queryAfterChange("ALTER TYPE mood ADD VALUE 'glad'", "", "SELECT reverse('dalg')::mood"); actual == "glad" {
-		checkErr = errors.New("an older snapshot accepts the new label")
-	}
-	testsupport.ExpectKnownIssue(t, "An older snapshot accepts a new enum label", "accepts the new label", checkErr)
 	c.checkSeedCount(1)
 }

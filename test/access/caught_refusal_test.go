@@ -67,23 +67,23 @@ func TestHandlerCannotHideARefusedFile(t *testing.T) {
 	c.checkBoth(formatLogin("app"), wrapInHandler("SELECT pg_read_file('PG_VERSION')"), "caught 42501")
 }
 
-func TestNoticesOfTheStoreNeedNoConversion(t *testing.T) {
+func TestReportsOfTheStoreNeedNoConversion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{Fixture: `CREATE UNLOGGED TABLE café AS SELECT text 'Łódź' AS city;
 		CREATE FUNCTION count_cafes() RETURNS int LANGUAGE plpgsql AS $$
 			BEGIN PERFORM FROM café WHERE city = 'Łódź'; RETURN found::int; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
-		CREATE FUNCTION assign_demand() RETURNS int LANGUAGE plpgsql AS $$
+		CREATE FUNCTION assign_requirement() RETURNS int LANGUAGE plpgsql AS $$
 			BEGIN PERFORM set_config('slipstream.max_staleness', '0', true), 'Łódź'; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
 		CREATE FUNCTION log_city() RETURNS int LANGUAGE plpgsql AS $$
 			BEGIN RAISE DEBUG 'Łódź'; EXECUTE 'SELECT'; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$`})
 	const login = "&client_encoding=WIN1252"
-	c.checkReplica(login, "SELECT count_cafes()", `55000 public."caf??" is not replicated...`)
+	c.checkReplica(login, "SELECT count_cafes()", `55000 public."caf?" is not replicated...`)
 	c.checkReplica(login, "TABLE caf\xe9", "55000 public.\"caf\xe9\" is not replicated...")
-	c.checkBoth(login, "SELECT assign_demand(), chr(233)", "1|\xe9")
+	c.checkBoth(login, "SELECT assign_requirement(), chr(233)", "1|\xe9")
 	c.checkBoth(login, "SELECT log_city()", "1")
 }
 
-func TestTraceThatCannotBeConvertedIsRefused(t *testing.T) {
+func TestTraceNeedsNoConversion(t *testing.T) {
 	t.Parallel()
 	fixture := `CREATE TABLE plain (café int PRIMARY KEY); CREATE TABLE polish (łódź int PRIMARY KEY); CREATE VIEW renamed AS SELECT 1 AS id FROM polish;`
 	for name, query := range map[string]string{"read_constant": "'Łódź'", "read_table": "FROM polish", "read_view": "FROM renamed", "read_convertible": "'é' FROM plain"} {
@@ -91,9 +91,7 @@ func TestTraceThatCannotBeConvertedIsRefused(t *testing.T) {
 	}
 	c := startCluster(t, clustertest.Options{Fixture: fixture})
 	const login = "&client_encoding=WIN1252"
-	for _, sql := range []string{"SELECT read_constant(1)", "SELECT read_table(1)", "SELECT read_view(1)"} {
-		c.checkReplica(login, sql, "55000 a replica cannot tell whether the query reads xmin...")
-		c.checkBoth("", sql, "1")
+	for _, sql := range []string{"SELECT read_constant(1)", "SELECT read_table(1)", "SELECT read_view(1)", "SELECT read_convertible(1)"} {
+		c.checkBoth(login, sql, "1")
 	}
-	c.checkBoth(login, "SELECT read_convertible(1)", "1")
 }

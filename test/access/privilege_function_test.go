@@ -113,11 +113,6 @@ func TestIndirectPrivilegeChecksShowNoLaterChange(t *testing.T) {
 	for index, step := range steps {
 		c.checkAfterChange(step.start, "", step.change, fmt.Sprint("TABLE note_", index), step.expected)
 	}
-	var laterChange error
-	if actual := c.queryAfterChange("", "", "CREATE TABLE later (id int PRIMARY KEY)", "SELECT to_regclass('later')"); actual != "" && !matchResult(actual, conflict) {
-		laterChange = fmt.Errorf("to_regclass gave %q", actual)
-	}
-	testsupport.ExpectKnownIssue(t, "Catalog lookups show a later change to an older snapshot", `gave "later"`, laterChange)
 }
 
 func (c *testCluster) checkAfterChange(sessionSQL, startSQL, change, query, expected string) {

@@ -1,2 +1,3 @@
-// Package plantrace scans the query trees that the store prints, for the objects and columns that a query reads.
+// Package plantrace interprets what a store's backend writes to the server log: the reports of the store's functions,
+// and the query trees, which show the objects and columns that a query reads.
 package plantrace

@@ -12,14 +12,11 @@ const (
 	MovesCursor
 	// RunsDirectly is set if one of those commands is outside the string constants.
 	RunsDirectly
-	// ExecutesStatement stands for EXECUTE in a string constant.
-	ExecutesStatement
 )
 
 var (
 	prepareWords = AppendWords(nil, "prepare deallocate")
 	cursorWords  = AppendWords(nil, "fetch move close")
-	executeWord  = AppendWords(nil, "execute")[0]
 )
 
 // FindPossibleCommands returns the commands that a string with words can hold, whatever its syntax.
@@ -30,8 +27,6 @@ func FindPossibleCommands(words []TokenHash) (found CodeCommands) {
 			found |= PreparesStatement
 		case slices.Contains(cursorWords, word):
 			found |= MovesCursor
-		case word == executeWord:
-			found |= ExecutesStatement
 		}
 	}
 	return found
@@ -87,10 +82,8 @@ func findCommands(code string, dialect Dialect, isQuoted bool, depth int) (found
 			isDo = true
 		case pending == 0:
 			mayBeExpression = startsBranch
-			if pending, caseDepth = FindPossibleCommands(AppendWords(nil, current.text)), 0; !isQuoted {
-				if pending &^= ExecutesStatement; pending != 0 {
-					pending |= RunsDirectly
-				}
+			if pending, caseDepth = FindPossibleCommands(AppendWords(nil, current.text)), 0; !isQuoted && pending != 0 {
+				pending |= RunsDirectly
 			}
 			lookahead := s
 			if lookahead.advance(); lookahead.current.isSymbol(':') || lookahead.current.isSymbol('=') {

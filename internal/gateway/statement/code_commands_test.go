@@ -16,7 +16,7 @@ func TestFindCommands(t *testing.T) {
 		"DO LANGUAGE plpgsql $$ BEGIN PREPARE p AS SELECT; END $$":                           PreparesStatement | RunsDirectly,
 		"PREPARE p AS SELECT 1 AS end":                                                       PreparesStatement | RunsDirectly,
 		`DO E'BEGIN\n DEALLOCATE p; END'`:                                                    PreparesStatement | RunsDirectly,
-		"BEGIN EXECUTE format('DEALLOCATE %I', name); EXECUTE 'EXECUTE p'; END":              PreparesStatement | ExecutesStatement,
+		"BEGIN EXECUTE format('DEALLOCATE %I', name); EXECUTE 'EXECUTE p'; END":              PreparesStatement,
 	} {
 		if actual := FindCommands(code, Dialect{}); actual != expected {
 			t.Errorf("FindCommands(%q) = %04b, expected %04b", code, actual, expected)

@@ -92,7 +92,7 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 	if hasNonASCII {
 		words = append(words, NonASCIIToken)
 	}
-	return appendConstantTokens(appendUseTokens(words, text), text)
+	return appendConstantTokens(appendOperatorTokens(words, text), text)
 }
 
 // appendConstantTokens appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.
@@ -121,4 +121,31 @@ func appendConstantTokens(words []TokenHash, text string) []TokenHash {
 		words[index] = words[index].ToConstant()
 	}
 	return words
+}
+
+// operatorCharacters are those of which an operator's name consists.
+const operatorCharacters = markedSymbols + "<>=~!"
+
+// GetOperatorToken returns a token of the texts that have the operator name between other characters, if name is an operator's.
+func GetOperatorToken(name string) (hash TokenHash, ok bool) {
+	hash = fnvOffsetBasis
+	for index := range len(name) {
+		hash = (hash ^ TokenHash(name[index])) * fnvPrime
+	}
+	return hash, name != "" && strings.Trim(name, operatorCharacters) == ""
+}
+
+// appendOperatorTokens omits the operators of one character, whose names are all built in.
+func appendOperatorTokens(words []TokenHash, text string) []TokenHash {
+	for {
+		start := strings.IndexAny(text, operatorCharacters)
+		if start < 0 {
+			return words
+		}
+		rest := strings.TrimLeft(text[start:], operatorCharacters)
+		if token, _ := GetOperatorToken(text[start : len(text)-len(rest)]); len(text)-len(rest) > start+1 {
+			words = append(words, token)
+		}
+		text = rest
+	}
 }

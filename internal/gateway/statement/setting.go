@@ -64,7 +64,7 @@ func (s *Scanner) classifySet() Statement {
 		}
 		return s.classifyModes(Statement{Kind: SetTransactionMode, Tag: "SET"})
 	}
-	assignment := Assignment{Name: makeConstant(s.acceptName()), IsLocal: isLocal}
+	assignment := Assignment{Name: makeConstant(s.acceptSettingName()), IsLocal: isLocal}
 	if s.acceptWords("to") || s.acceptSymbol('=') {
 		assignment.IsReset = s.acceptWords("default")
 		if lookahead := *s; !assignment.IsReset {
@@ -78,10 +78,14 @@ func (s *Scanner) classifySet() Statement {
 }
 
 func (s *Scanner) acceptSettingName() string {
-	if s.acceptWords("transaction", "isolation", "level") {
-		return "transaction_isolation"
+	name := &s.settingName
+	if name.start = s.current.offset; s.acceptWords("transaction", "isolation", "level") {
+		name.value = "transaction_isolation"
+	} else {
+		name.value = s.acceptName()
 	}
-	return s.acceptName()
+	name.end = s.previousEnd
+	return name.value
 }
 
 // classifyReset reads what follows RESET.

@@ -113,7 +113,14 @@ type Statement struct {
 }
 
 // Scanner returns the statements of a query string in order.
-type Scanner struct{ lexer }
+type Scanner struct {
+	lexer
+	// settingName is the name in the latest SET, RESET or SHOW, and its offsets.
+	settingName struct {
+		value      string
+		start, end int
+	}
+}
 
 // Dialect describes the session in which the statements run.
 type Dialect struct {
@@ -124,7 +131,7 @@ type Dialect struct {
 
 // NewScanner returns a Scanner for sql.
 func NewScanner(sql string, dialect Dialect) Scanner {
-	scanner := Scanner{lexer{input: sql, masked: dialect.Encoding.maskTrailBytes(sql), dialect: dialect}}
+	scanner := Scanner{lexer: lexer{input: sql, masked: dialect.Encoding.maskTrailBytes(sql), dialect: dialect}}
 	scanner.advance()
 	return scanner
 }
@@ -151,6 +158,9 @@ func (s *Scanner) Next() Statement {
 	statement.Offset = offset
 	if !statement.IsRewritten {
 		statement.Text = s.input[offset:s.current.offset]
+	}
+	if statement.TakesNoSnapshot {
+		s.renameSetting(&statement, offset)
 	}
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]

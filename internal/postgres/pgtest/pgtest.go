@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/loopback"
 	"slipstream/internal/postgres"
+	"slipstream/internal/postgres/serverlog"
 	"slipstream/internal/testsupport"
 )
 
@@ -26,7 +27,8 @@ type Server struct {
 }
 
 // Start starts a server with small memory settings that trusts every connection, on a Unix
-// socket and on a free loopback port. The settings override the defaults. With hot_standby = off it recovers as a store does.
+// socket and on a free loopback port. The settings override the defaults. With hot_standby = off it recovers as a store does,
+// and with serverlog.FixedSettings it has a Log.
 func Start(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
 	t.Helper()
 	return startServer(t, settings, initdbArguments, func(server *postgres.Server) error {
@@ -48,6 +50,7 @@ func startServer(t testing.TB, settings map[string]string, initdbArguments []str
 		Installation: installation, Directory: t.TempDir(), Port: FindFreePort(t), HostAuthentication: "trust",
 		Settings:        map[string]string{"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200"},
 		InitdbArguments: initdbArguments, RecoversByPromotion: settings["hot_standby"] == "off",
+		CapturesLog: settings["log_line_prefix"] == serverlog.FixedSettings["log_line_prefix"],
 	}
 	maps.Copy(config.Settings, settings)
 	server, err := postgres.Open(config)

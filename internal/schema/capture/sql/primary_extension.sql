@@ -26,6 +26,13 @@ BEGIN
     RETURN (SELECT jsonb_build_object('memberDigests', coalesce(jsonb_agg(digest ORDER BY digest), '[]'), 'memberSignatures', coalesce(jsonb_agg(
                 signature || jsonb_build_object('oid', member_oid::bigint, 'digest', digest) ORDER BY member_oid) FILTER (WHERE signature IS NOT NULL), '[]'))
             FROM slipstream.digest_extension_members(extension_oid), slipstream.describe_member_signature(catalog, member_oid) signature)
+        -- A store that lacks one of these has no placeholder for it.
+        || jsonb_build_object('memberNames', ARRAY(
+            SELECT name FROM (SELECT * FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' OFFSET 0) d,
+                LATERAL (SELECT typname FROM pg_type WHERE tableoid = classid AND oid = objid AND typcategory <> 'A'
+                    UNION ALL SELECT collname FROM pg_collation WHERE tableoid = classid AND oid = objid
+                    UNION ALL SELECT cfgname FROM pg_ts_config WHERE tableoid = classid AND oid = objid
+                    UNION ALL SELECT dictname FROM pg_ts_dict WHERE tableoid = classid AND oid = objid) member(name) ORDER BY 1))
         || jsonb_build_object('memberOIDs', ARRAY(
             SELECT coalesce((SELECT nullif(typrelid, 0) FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid), objid)::bigint
             FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));

@@ -1,25 +1,13 @@
 -- The guards that refuse reads, and the functions that the reconciler calls.
 
--- A notice quotes the running statements, and raises an error if the client's encoding lacks one of their characters. This one is not converted.
-CREATE OR REPLACE FUNCTION slipstream.send_unconverted_refusal(condition_name text, reason text, constraint_name text, hint_text text) RETURNS void
-LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET client_encoding = 'SQL_ASCII' AS $$
-BEGIN
-    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal', HINT = hint_text, DETAIL = 'unconverted';
-END $$;
-
--- An exception handler can catch the error. So the gateway fails the statement on the notice, which no setting suppresses.
--- is_transient means that a newer snapshot can pass.
+-- An exception handler can catch the error. So the gateway fails the statement on the record in the server log (plantrace/collector.go).
+-- is_transient means that a newer snapshot can pass. The SET clause keeps the record from the client, whose encoding could reject its context.
 CREATE OR REPLACE FUNCTION slipstream.raise_refusal(condition_name text, reason text, is_transient boolean) RETURNS void
-LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    constraint_name text := CASE WHEN is_transient THEN 'slipstream_guard' ELSE '' END;
-    hint_text text := CASE condition_name WHEN 'serialization_failure' THEN 'Retry the transaction.' ELSE '' END;
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET client_min_messages = error AS $$
 BEGIN
-    IF pg_client_encoding() <> getdatabaseencoding() THEN -- They are equal in a parallel worker, which cannot set client_encoding.
-        PERFORM slipstream.send_unconverted_refusal(condition_name, reason, constraint_name, hint_text);
-    END IF;
-    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal', HINT = hint_text;
-    RAISE USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name;
+    RAISE LOG 'slipstream report: refusal % %', is_transient, reason USING ERRCODE = condition_name;
+    RAISE USING ERRCODE = condition_name, MESSAGE = reason, SCHEMA = 'slipstream_refusal',
+        CONSTRAINT = CASE WHEN is_transient THEN 'slipstream_guard' ELSE '' END;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.refuse(reason text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$

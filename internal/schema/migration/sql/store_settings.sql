@@ -39,6 +39,10 @@ RETURN CASE WHEN strpos(content, chr(26)) = 0 THEN content ELSE (
     SELECT slipstream.convert_unchecked(string_agg(coalesce(decode(parts[1], 'hex'), convert_to(parts[2], getdatabaseencoding())), '' ORDER BY n))
     FROM regexp_matches(content, '\u001a\[((?:[89a-f][0-9a-f])+)\]|(.)', 'g') WITH ORDINALITY m(parts, n)) END;
 
+-- The store has the gateway's settings under other names (gateway/set_commands.go).
+CREATE OR REPLACE FUNCTION slipstream.get_stored_name(name text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN regexp_replace(name, '^slipstream[.]', 'slipstream_session.');
+
 -- roles and settings have one element for each "name=value" of a role, in ascending order of precedence. A role without one has an empty setting.
 CREATE OR REPLACE FUNCTION slipstream.set_role_settings(roles oid[], settings text[], overridden_names text[]) RETURNS void LANGUAGE plpgsql STRICT AS $$
 DECLARE
@@ -49,7 +53,8 @@ DECLARE
         WHERE role_oid IS NOT NULL AND (slipstream.is_reader_setting(name, contexts ->> name) OR name = 'role') ORDER BY role_oid, name, n DESC) s);
 BEGIN
     DELETE FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = ANY (roles);
-    INSERT INTO pg_db_role_setting SELECT 0, role_oid, array_agg(name || '=' || slipstream.restore_invalid_bytes(value) ORDER BY length(name), name)
+    INSERT INTO pg_db_role_setting SELECT 0, role_oid,
+        array_agg(slipstream.get_stored_name(name) || '=' || slipstream.restore_invalid_bytes(value) ORDER BY length(name), name)
     FROM slipstream.accept_settings(roles, followed, overridden_names) GROUP BY role_oid;
 END $$;
 
@@ -62,7 +67,8 @@ LANGUAGE sql AS $$
         SELECT jsonb_agg(jsonb_build_object('role_oid', 0, 'name', key, 'value', value))
         FROM unnest(names, server_values) s(key, value) LEFT JOIN pg_settings known ON lower(known.name) = key
         WHERE slipstream.is_followed_server_setting(key, context, category) AND key <> ALL (overridden_names)), overridden_names)),
-    gateway AS (INSERT INTO pg_db_role_setting SELECT 0, 0, array_agg(name || '=' || value) FROM accepted WHERE is_interpreted HAVING count(*) > 0)
+    gateway AS (INSERT INTO pg_db_role_setting SELECT 0, 0, array_agg(slipstream.get_stored_name(name) || '=' || value)
+        FROM accepted WHERE is_interpreted HAVING count(*) > 0)
     SELECT name, value FROM accepted WHERE NOT is_interpreted
 $$;
 

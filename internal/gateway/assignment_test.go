@@ -8,10 +8,10 @@ func TestErasedRequirementsStillHold(t *testing.T) {
 	r.define(runQuerySQL + `
 		CREATE VIEW exact AS SELECT value FROM counter WHERE set_config('slipstream.max_staleness', '0', true) IS NOT NULL;
 		CREATE FUNCTION read_at(lsn text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.min_lsn', lsn, true); RETURN 1; END $$;
-		CREATE FUNCTION read_lax() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL slipstream.max_staleness = '9h'; RETURN 1; END $$;
-		CREATE FUNCTION read_strict() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL slipstream.max_staleness = 0; RETURN 1; END $$;
+		CREATE FUNCTION read_lax() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '9h', true); RETURN 1; END $$;
+		CREATE FUNCTION read_strict() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', true); RETURN 1; END $$;
 		CREATE FUNCTION read_caught() RETURNS int LANGUAGE plpgsql AS $$
-			BEGIN SET LOCAL slipstream.max_staleness = 0; RAISE no_data_found; EXCEPTION WHEN no_data_found THEN RETURN 1; END $$;
+			BEGIN PERFORM set_config('slipstream.max_staleness', '0', true); RAISE no_data_found; EXCEPTION WHEN no_data_found THEN RETURN 1; END $$;
 		CREATE FUNCTION read_optionally(lsn text) RETURNS int LANGUAGE plpgsql SET client_min_messages = error AS $$ BEGIN
 			IF lsn IS NOT NULL THEN PERFORM set_config('slipstream.min_lsn', lsn, true); END IF;
 			PERFORM set_config('app.id', run_query('TABLE counter'), true); RAISE no_data_found; EXCEPTION WHEN no_data_found THEN RETURN 1; END $$;

@@ -1,0 +1,126 @@
+package plantrace
+
+import (
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/postgres/serverlog"
+)
+
+var (
+	errNotification = pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot execute LISTEN or NOTIFY on a replica")
+	errLostRecords  = &pgwire.Error{Code: pgerrcode.InsufficientResources,
+		Message: "the replica cannot check the query, because it lacked the memory for the store's trace", Hint: "Retry the transaction."}
+)
+
+// Findings summarizes the records of a backend between two calls of slipstream.end_trace.
+type Findings struct {
+	// MarkCount is the number of those calls that precede the records.
+	MarkCount uint64
+	// Refusal is the first report of slipstream.raise_refusal, of RefusalCount in all. Its message is in the database's encoding.
+	Refusal      *pgwire.Error
+	RefusalCount int
+	// IsTransient is set if a newer snapshot can end Refusal.
+	IsTransient bool
+	// Failure is set for something that the store has run although a replica refuses it.
+	Failure *pgwire.Error
+	// Assignments holds the values of the reported calls of set_config, by lower-case name. A reset has none.
+	Assignments map[string]string
+	// AssignedNames holds the names of all those calls.
+	AssignedNames map[string]bool
+	// ResetsIsolation is set by a reset of a transaction mode.
+	ResetsIsolation bool
+	// ObjectOIDs holds the relations and functions of the query trees. The value is true for a view or function that is not built in.
+	ObjectOIDs map[uint32]bool
+	// CommandWords holds the words of the traced utility statements, and the built-in parameters in set_config.
+	CommandWords map[statement.TokenHash]bool
+}
+
+func (f *Findings) addCommandWords(text string) {
+	for _, word := range statement.AppendWords(nil, text) {
+		f.CommandWords[word] = true
+	}
+}
+
+// Collector turns the records of one backend into Findings.
+type Collector struct {
+	// IsStricter reports whether an earlier value of the setting name takes precedence over a later one.
+	IsStricter func(name, earlier, later string) bool
+
+	markCount uint64
+	// options is nil outside a trace, and scanner outside a traced record.
+	options *traceOptions
+	scanner *scanner
+	pending []*Findings
+}
+
+// Take returns the findings since its last call, and the number of marks so far. The first element can continue an earlier one.
+func (c *Collector) Take() (findings []*Findings, markCount uint64) {
+	findings, c.pending = c.pending, nil
+	return findings, c.markCount
+}
+
+func (c *Collector) getFindings() *Findings {
+	if len(c.pending) == 0 || c.pending[len(c.pending)-1].MarkCount != c.markCount {
+		c.pending = append(c.pending, &Findings{
+			MarkCount: c.markCount, Assignments: map[string]string{}, AssignedNames: map[string]bool{},
+			ObjectOIDs: map[uint32]bool{}, CommandWords: map[statement.TokenHash]bool{},
+		})
+	}
+	return c.pending[len(c.pending)-1]
+}
+
+// Consume takes the next fragment.
+func (c *Collector) Consume(fragment serverlog.Fragment) {
+	switch fragment.Kind {
+	case serverlog.KindReport:
+		c.consumeReport(fragment.Code, string(fragment.Text))
+	case serverlog.KindQueryTree, serverlog.KindPlan:
+		if c.scanner = nil; c.options != nil {
+			c.scanner = &scanner{traceOptions: *c.options, isPlan: fragment.Kind == serverlog.KindPlan}
+		}
+	case serverlog.KindText:
+		if c.scanner != nil {
+			c.scanner.scan(fragment.Text, c.getFindings())
+		}
+	case serverlog.KindNotification:
+		c.getFindings().Failure = errNotification
+	case serverlog.KindLoss:
+		c.getFindings().Failure, c.scanner = errLostRecords, nil
+	}
+}
+
+// consumeReport reads what the store's functions write with RAISE LOG: a kind, a boolean and a text, separated by spaces.
+func (c *Collector) consumeReport(code, report string) {
+	kind, report, _ := strings.Cut(report, " ")
+	flag, text, _ := strings.Cut(report, " ")
+	switch isSet := flag == "t"; kind {
+	case "mark":
+		c.markCount, c.options = c.markCount+1, nil
+	case "trace":
+		c.options = &traceOptions{hasPlans: isSet, primaryHasLargeObjects: text == "t"}
+	case "assignment":
+		name, value, _ := strings.Cut(text, "=")
+		c.addAssignment(statement.LowerASCII(name), value, isSet)
+	case "refusal":
+		found := c.getFindings()
+		if found.RefusalCount++; found.Refusal == nil {
+			found.Refusal, found.IsTransient = &pgwire.Error{Code: code, Message: text}, isSet
+		}
+	}
+}
+
+func (c *Collector) addAssignment(name, value string, isReset bool) {
+	found := c.getFindings()
+	if found.AssignedNames[name] = true; !strings.Contains(name, ".") {
+		found.addCommandWords(name)
+	}
+	if earlier, isAssigned := found.Assignments[name]; isReset {
+		found.ResetsIsolation = found.ResetsIsolation || statement.IsTransactionMode(name)
+	} else if !isAssigned || !c.IsStricter(name, earlier, value) {
+		found.Assignments[name] = value
+	}
+}

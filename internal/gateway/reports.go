@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/gateway/plantrace"
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/postgres/serverlog"
+)
+
+// The store reports refusals, calls of set_config, notifications and query trees through its server log, which no
+// handler, message level or encoding can suppress. A session keeps these invariants:
+//
+//  1. It reads the log after each read from its backend, so it has every record that precedes a response.
+//  2. It applies them before it relays a result, a notice or an error, and before an exchange ends.
+//  3. The backend can be ahead of the response. So it writes a mark before a statement that may report, and the
+//     findings after a mark wait for the response to that mark.
+
+// refusalSchema is the schema name in the error of slipstream.raise_refusal.
+const refusalSchema = "slipstream_refusal"
+
+// traceDefaults are startup parameters, so that a function's RESET ALL starts a trace and does not end one. endTraceSQL overrides them.
+var traceDefaults = map[string]string{
+	"debug_print_rewritten": "on", "debug_print_plan": "on", "debug_pretty_print": "off", notificationTraceSetting: "on",
+}
+
+const (
+	notificationTraceSetting = "trace_notify"
+	endTraceSQL              = "SELECT slipstream.end_trace()"
+)
+
+var transactionColumnTokens = map[statement.TokenHash]bool{getNameWord(transactionColumnWord): true}
+
+// backendReports is a session's part of the store's log.
+type backendReports struct {
+	subscription *serverlog.Subscription
+	// collector runs on any goroutine. The session uses it only inside Collect.
+	collector plantrace.Collector
+	// isOutdated is set by a read from the backend.
+	isOutdated bool
+	pending    []*plantrace.Findings
+	// markCount is the number of marks in the log, and answeredMarkCount that of those whose response has arrived.
+	markCount, answeredMarkCount uint64
+	// possibleEffects holds the effects of the latest traced statement's words, and reachedEffects those that the trace has confirmed.
+	possibleEffects, reachedEffects statementEffects
+}
+
+// subscribeToReports requires an idle backend.
+func (s *session) subscribeToReports() {
+	s.reports.collector.IsStricter = isStricterValue
+	s.reports.subscription = s.server.config.StoreLog.Subscribe(s.backend.processID, s.reports.collector.Consume)
+}
+
+// queueMark runs sql, which calls slipstream.end_trace once. possible and reached describe the statement that follows.
+func (s *session) queueMark(sql string, possible, reached statementEffects) {
+	s.backend.queueRowQuery(sql, func([]string) {
+		r := &s.reports
+		s.applyFindings()
+		r.answeredMarkCount, r.possibleEffects, r.reachedEffects = r.answeredMarkCount+1, possible, reached
+	})
+}
+
+// queueTrace makes the store log the statement's query trees. Nothing else tells a system column from an alias
+// or a variable of the same name, in functions too, or shows the objects of computed SQL. A cached plan would have no tree.
+func (s *session) queueTrace(found statementEffects) {
+	current := s.block.Load()
+	hasPlans := found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(current.latestWords, transactionColumnTokens)
+	arguments := map[bool]string{true: "true", false: "false"}
+	s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
+	s.queueMark("SELECT slipstream.begin_trace("+arguments[hasPlans]+", "+arguments[s.canConversionFail()]+")", found, current.directEffects)
+}
+
+// finishTrace follows each query.
+func (s *session) finishTrace() {
+	if s.block.Load().preparedEffects&needsTrace != 0 {
+		s.queueMark(endTraceSQL, 0, 0)
+	}
+}
+
+// checkReports precedes a response of responseType to the request at index.
+func (s *session) checkReports(index int, responseType byte) {
+	r := &s.reports
+	if r.isOutdated && r.subscription != nil {
+		r.isOutdated = false
+		if err := r.subscription.Collect(s.poller.Lock, r.takeFindings); err != nil {
+			s.abort(pgwire.NewError(pgerrcode.IOError, "the replica cannot read its store's log: %v", err))
+		}
+	}
+	if requests := s.backend.requests[index:]; len(r.pending) > 0 && responseType != 'E' &&
+		(responseType == 'N' || requests[0].isClientExecution() || !slices.ContainsFunc(requests[1:], request.isFromClient)) {
+		s.applyFindings()
+	}
+}
+
+func (r *backendReports) takeFindings() {
+	var taken []*plantrace.Findings
+	taken, r.markCount = r.collector.Take()
+	r.pending = append(r.pending, taken...)
+}
+
+// finishReports ends an exchange. After an error, the responses to marks are missing.
+func (s *session) finishReports() {
+	s.reports.answeredMarkCount = s.reports.markCount
+	s.applyFindings()
+}
+
+// applyFindings fails the group if the records before the next unanswered mark show something that a replica refuses.
+func (s *session) applyFindings() {
+	for r := &s.reports; len(r.pending) > 0 && r.pending[0].MarkCount <= r.answeredMarkCount; {
+		found := r.pending[0]
+		r.pending = slices.Delete(r.pending, 0, 1)
+		if current := s.block.Load(); current != nil && current.effects&needsTrace != 0 {
+			s.noteTracedObjects(found.ObjectOIDs)
+			s.check(s.findHiddenError(found.ObjectOIDs, slices.Collect(maps.Keys(found.CommandWords))))
+		}
+		for name := range found.AssignedNames {
+			if s.router.isActive() {
+				s.router.noteName(name)
+			}
+		}
+		s.applyAssignments(found.Assignments)
+		if found.ResetsIsolation && s.checksSnapshot {
+			s.fail(errIsolationChanged)
+		}
+		s.check(found.Failure)
+		// An error that no handler has caught shows which statement of a pipeline was refused, and is in the client's encoding.
+		if found.Refusal != nil && (found.RefusalCount > 1 || !hasRefusalError(s.backend.reader.Unread())) {
+			s.refuse(found.Refusal.Code, s.convertStoreText(found.Refusal.Message), found.IsTransient)
+		}
+	}
+}
+
+// refuse fails the group with a refusal of the store.
+func (s *session) refuse(code, message string, isTransient bool) {
+	refusal := &pgwire.Error{Code: code, Message: message}
+	if code == pgerrcode.SerializationFailure {
+		refusal.Hint = "Retry the transaction."
+	}
+	if s.checkInterruption() && isTransient {
+		s.noteGuardConflict(code)
+	}
+	s.fail(refusal)
+}
+
+// convertStoreText replaces the characters that may mean something else in the client's encoding.
+func (s *session) convertStoreText(text string) string {
+	if client, server := s.getEncodings(); client == server {
+		return text
+	}
+	return strings.Map(func(character rune) rune {
+		if character >= utf8.RuneSelf {
+			return '?'
+		}
+		return character
+	}, text)
+}
+
+// hasRefusalError reports whether the complete messages in responses include the error of slipstream.raise_refusal.
+func hasRefusalError(responses []byte) bool {
+	for len(responses) >= pgwire.HeaderSize && pgwire.GetMessageSize(responses) <= len(responses) {
+		size := pgwire.GetMessageSize(responses)
+		if responses[0] == 'E' {
+			schema, _ := pgwire.FindErrorField(responses[pgwire.HeaderSize:size], 's')
+			return string(schema) == refusalSchema
+		}
+		responses = responses[size:]
+	}
+	return false
+}
+
+// isTraceNotice reports whether a notice is the copy of a traced record, which a low client_min_messages causes. body may be a prefix.
+func isTraceNotice(body []byte) bool {
+	severity, _ := pgwire.FindErrorField(body, 'V')
+	message, _ := pgwire.FindErrorField(body, 'M')
+	kind, _ := serverlog.ClassifyMessage(message)
+	return kind != 0 && (string(severity) == "LOG" || string(severity) == "DEBUG")
+}

@@ -1,0 +1,66 @@
+package access
+
+import (
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+)
+
+func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
+	t.Parallel()
+	const handler, refused = " EXCEPTION WHEN OTHERS THEN RETURN 'fallback'; END $$;", "55000..."
+	c := startCluster(t, clustertest.Options{Fixture: `
+		CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE admin LOGIN SUPERUSER PASSWORD 'secret'; CREATE EXTENSION pageinspect;
+		CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note VALUES (1); GRANT SELECT ON note TO alice;
+		GRANT EXECUTE ON FUNCTION pg_rotate_logfile TO alice; CREATE VIEW rotation AS SELECT pg_rotate_logfile();
+		CREATE OR REPLACE FUNCTION pg_catalog.initcap(text) RETURNS text LANGUAGE sql IMMUTABLE STRICT AS 'SELECT $1';
+		CREATE FUNCTION capitalize(text) RETURNS text LANGUAGE sql AS 'SELECT initcap($1)';
+		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE result text; BEGIN EXECUTE sql INTO result; RETURN result;` + handler + `
+		CREATE FUNCTION try_view() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (TABLE rotation);` + handler + `
+		CREATE FUNCTION try_inlined(note) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN capitalize('a');` + handler + `
+		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
+		CREATE FUNCTION try_setting() RETURNS text LANGUAGE plpgsql AS $$ BEGIN SET LOCAL deadlock_timeout = 500; RETURN 'set';` + handler + `
+		CREATE FUNCTION try_as_owner() RETURNS text SECURITY DEFINER RETURN try_setting();
+		CREATE FUNCTION try_number(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1::int;` + handler})
+	const readPage = "SELECT try('SELECT length(get_raw_' || 'page(''note'', 0))')"
+	for _, step := range []struct{ role, sql, expected string }{
+		{"alice", "SELECT try('SELECT init' || 'cap(''a'')')", refused},
+		{"alice", "SELECT n.try_inlined FROM note n", refused},
+		{"alice", "DO 'BEGIN PERFORM initcap(''a''); EXCEPTION/**/WHEN OTHERS THEN NULL; END'", refused},
+		{"alice", "SELECT try('SELECT pg_rotate_' || 'logfile()')", refused},
+		{"admin", "SELECT try_view()", refused},
+		{"alice", "SELECT try_collation()", refused},
+		{"admin", "SELECT try_setting()", refused},
+		{"alice", "SELECT try_as_owner()", refused},
+		{"admin", "SELECT try('SET LOCAL deadlock_' || 'timeout = 500')", refused},
+		{"admin", "SELECT try('SELECT set_config(''deadlock_'' || ''timeout'', ''500'', true)')", refused},
+		{"admin", readPage, refused},
+		{"admin", "SET log_min_messages = panic", "42501..."},
+		// These have the primary's result.
+		{"alice", "SELECT try_setting()", "fallback"},
+		{"alice", readPage, "fallback"},
+		{"admin", "SELECT try_number('a'), try('SELECT count(*) > 0 FROM pg_stat_activity'), try('SELECT 1 / 0')", "fallback|true|fallback"},
+		{"admin", "SELECT try('SELECT set_config(''work_mem'', ''1MB'', true)')", "1MB"},
+		{"alice", "SELECT try_collation, try_number('1') FROM note AS n (try_collation)", "1|1"},
+	} {
+		c.checkReplica(formatLogin(step.role), step.sql, step.expected)
+	}
+}
+
+func TestSetClauseIsRefusedAndRoleDefaultsApply(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		const refused = "55000 function read_value is not replicated: a SET clause cannot state a freshness requirement; call set_config in its body instead"
+		c := startCluster(t, clustertest.Options{
+			Source: source, PrimarySettings: map[string]string{"slipstream.confirm_min_lsn": "off"}, StoreSettings: map[string]string{"slipstream.wait_timeout": "2s"},
+			Fixture: `CREATE ROLE alice LOGIN PASSWORD 'secret'; ALTER ROLE alice SET slipstream.min_lsn = '0/1';
+				CREATE FUNCTION read_value() RETURNS int PARALLEL SAFE SET slipstream.max_staleness = 0 RETURN 1`})
+		alice := formatLogin("alice")
+		c.checkReplica(alice, "SELECT read_value()", refused)
+		c.exec("ALTER FUNCTION read_value RESET ALL")
+		c.checkReplica(alice, "SELECT read_value(), current_setting('slipstream.min_lsn'); SHOW slipstream.confirm_min_lsn", "1|0/1|off")
+		c.exec("ALTER FUNCTION read_value SET slipstream.max_stalenes = 0")
+		c.checkReplica(alice, "SELECT read_value()", refused)
+		c.checkSeedCount(1)
+	})
+}
