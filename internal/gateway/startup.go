@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
@@ -31,14 +33,14 @@ func (s *session) authenticate(ctx context.Context) bool {
 		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet"))
 	case s.server.certificate != nil && !s.login.peer.UsesTLS() && !s.login.peer.Address.IsLoopback():
 		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "the replica requires TLS for clients on other hosts"))
-	case !slices.Contains([]string{"", "false", "off", "no", "0"}, parameters["replication"]):
+	case !isAbsentOrFalse(parameters["replication"]):
 		s.abort(pgwire.NewError(pgerrcode.FeatureNotSupported, "a replica does not accept replication connections"))
 	case err != nil:
 		s.refuseConnection(err.Error())
 	case !status.Published:
 		s.refuseConnection(status.Reason)
 	default:
-		if err = s.server.catalog.readLogin(name, &s.login); err != nil {
+		if err = s.lookUpRole(ctx, name); err != nil {
 			s.refuseConnection("its store does not answer")
 			s.server.failures.Warn(s.server.config.Logger, "could not look up a role", err)
 		}
@@ -53,6 +55,25 @@ func (s *session) authenticate(ctx context.Context) bool {
 		s.abort(pgwire.NewError(pgerrcode.InvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
 	return s.fatalError == nil && !s.finishRouterAuthentication()
+}
+
+// newRoleTimeout bounds the wait for a role that the primary may have just created.
+const newRoleTimeout = time.Second
+
+// lookUpRole fills s.login. It takes a role for missing only once the store has every commit that precedes the login.
+func (s *session) lookUpRole(ctx context.Context, name string) error {
+	if err := s.server.catalog.readLogin(name, &s.login); err != nil || s.login.roleOID != 0 {
+		return err
+	}
+	_ = s.server.config.Publisher.WaitForRequirement(ctx, snapshot.FreshnessRequirement{MaxStaleness: 0, WaitTimeout: newRoleTimeout})
+	s.login.policy, s.login.rejectedSettings = loginPolicy{}, nil
+	return s.server.catalog.readLogin(name, &s.login)
+}
+
+// isAbsentOrFalse reads a boolean as PostgreSQL does, which accepts any unique prefix.
+func isAbsentOrFalse(value string) bool {
+	lowered := statement.LowerASCII(value)
+	return strings.HasPrefix("false", lowered) || strings.HasPrefix("no", lowered) || slices.Contains([]string{"of", "off", "0"}, lowered)
 }
 
 func (s *session) refuseConnection(reason string) {

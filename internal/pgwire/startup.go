@@ -2,9 +2,7 @@ package pgwire
 
 import (
 	"bytes"
-	"crypto"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"io"
 	"maps"
@@ -27,6 +25,8 @@ const (
 )
 
 const (
+	// latestProtocolVersion differs from ProtocolVersion only by allowing longer cancel keys.
+	latestProtocolVersion = ProtocolVersion | 2
 	// tlsHandshakeRecord is the first byte of a ClientHello, and of no valid length.
 	tlsHandshakeRecord = 0x16
 	// protocolOptionPrefix starts the names of the startup parameters that extend the protocol.
@@ -103,7 +103,7 @@ func ReadStartup(socket net.Conn, certificate *textfile.Reloader[tls.Certificate
 			s.version = code
 			return s, s.decodeParameters(&fields)
 		default:
-			return s, NewError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0", code>>16, code&0xffff)
+			return s, NewError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0 to 3.2", code>>16, code&0xffff)
 		}
 	}
 	return s, err
@@ -147,10 +147,10 @@ func (s *Startup) decodeParameters(fields *FieldReader) error {
 
 // AppendNegotiation appends NegotiateProtocolVersion if the client has asked for a later minor version or for ProtocolOptions.
 func (s *Startup) AppendNegotiation(output []byte) []byte {
-	if s.version == ProtocolVersion && len(s.ProtocolOptions) == 0 {
+	if s.version <= latestProtocolVersion && len(s.ProtocolOptions) == 0 {
 		return output
 	}
-	parts := []string{EncodeUint32(ProtocolVersion), EncodeUint32(uint32(len(s.ProtocolOptions)))}
+	parts := []string{EncodeUint32(uint32(min(s.version, latestProtocolVersion))), EncodeUint32(uint32(len(s.ProtocolOptions)))}
 	for _, name := range slices.Sorted(maps.Keys(s.ProtocolOptions)) {
 		parts = append(parts, name, Terminator)
 	}
@@ -240,23 +240,4 @@ func SendCancelRequest(network, address string, key CancelKey, timeout time.Dura
 		_, err = io.Copy(io.Discard, conn)
 	}
 	return err
-}
-
-// hashCertificate returns the tls-server-end-point channel binding data (RFC 5929), or nil if the
-// certificate's signature algorithm defines none.
-func hashCertificate(certificate *x509.Certificate) []byte {
-	var algorithm crypto.Hash
-	switch certificate.SignatureAlgorithm {
-	case x509.SHA1WithRSA, x509.ECDSAWithSHA1, x509.SHA256WithRSA, x509.ECDSAWithSHA256:
-		algorithm = crypto.SHA256
-	case x509.SHA384WithRSA, x509.ECDSAWithSHA384:
-		algorithm = crypto.SHA384
-	case x509.SHA512WithRSA, x509.ECDSAWithSHA512:
-		algorithm = crypto.SHA512
-	default:
-		return nil
-	}
-	hash := algorithm.New()
-	hash.Write(certificate.Raw)
-	return hash.Sum(nil)
 }
