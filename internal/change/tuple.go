@@ -30,7 +30,7 @@ func (v Value) IsNull() bool { return v.length() == nullLength }
 // IsUnchanged reports whether the value stands for an out-of-line value that an update kept.
 func (v Value) IsUnchanged() bool { return v.length() == unchangedLength }
 
-// Data returns the value in its type's binary format, or as text if the type has no send function.
+// Data returns the value in its type's binary format, or as text if the type has no send function (see also package storedvalue).
 func (v Value) Data() []byte { return v[valueHeaderSize:] }
 
 // AppendData appends a non-null value.

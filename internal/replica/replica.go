@@ -155,7 +155,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.followServerSettings()
-	n.config.Schema.IsSourceWAL = n.relaySource.isWAL.Load
+	n.config.Schema.GetSource = n.relaySource.get
 	n.config.Schema.RowComparer = schema.NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) })
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,

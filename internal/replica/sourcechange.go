@@ -15,31 +15,37 @@ import (
 
 // relaySource follows the source that feeds the replica's relay, which decides whether tables with some types can be replicated.
 type relaySource struct {
-	isWAL atomic.Bool
-	// reportCount counts the first report and each change. reviewedCount is its value when the refused tables were last reconsidered.
-	reportCount, reviewedCount atomic.Uint64
+	source atomic.Int32
+	// changeCount counts the changes of source. reviewedCount is its value when the refused tables were last reconsidered.
+	changeCount, reviewedCount atomic.Uint64
 }
 
+func (s *relaySource) get() schema.Source { return schema.Source(s.source.Load()) }
+
 func (s *relaySource) record(isWAL bool) {
-	if s.isWAL.Swap(isWAL) != isWAL || s.reportCount.Load() == 0 {
-		s.reportCount.Add(1)
+	source := schema.SourcePgoutput
+	if isWAL {
+		source = schema.SourceWAL
+	}
+	if s.source.Swap(int32(source)) != int32(source) {
+		s.changeCount.Add(1)
 	}
 }
 
-// followRelaySource has the tables copied that were refused for the previous source. In the other direction
-// a table stays readable until the new source marks one of its rows, so a short failover costs an unchanged table nothing.
+// followRelaySource has the tables copied that were refused for the previous source. A table that the new source
+// cannot deliver stays readable until one of its rows arrives, so a short failover costs an unchanged table nothing.
 func (n *node) followRelaySource(ctx context.Context, conn *pgx.Conn, engine *apply.Engine) error {
 	return notify.RepeatPeriodically(ctx, inspectionPeriod, func() error {
-		reportCount := n.relaySource.reportCount.Load()
-		if reportCount == n.relaySource.reviewedCount.Load() || n.relaySource.isWAL.Load() {
+		changeCount := n.relaySource.changeCount.Load()
+		if changeCount == n.relaySource.reviewedCount.Load() {
 			return nil
 		}
-		ids, err := schema.ListSourceDependentTables(ctx, conn)
+		ids, err := schema.ListDeliverableTables(ctx, conn, n.relaySource.get())
 		if err == nil && len(ids) > 0 {
 			err = n.reconsiderTables(ctx, conn, engine, ids)
 		}
 		if err == nil {
-			n.relaySource.reviewedCount.Store(reportCount)
+			n.relaySource.reviewedCount.Store(changeCount)
 		}
 		return err
 	})

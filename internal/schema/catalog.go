@@ -119,7 +119,7 @@ func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) 
 
 func (row *storedRow) decode() (o *object, err error) {
 	o = &object{ObjectKey: row.ObjectKey, parent: row.Parent, storeOID: row.StoreOID, failure: row.Failure, writer: row.Writer, creator: row.Creator}
-	if err = cmp.Or(description.DecodeJSON(row.Definition, &o.fields), description.DecodeJSON(row.Definition, &o.Definition)); err == nil {
+	if err = cmp.Or(description.DecodeJSON(row.Definition, &o.fields), description.DecodeDefinition(row.Definition, &o.Definition)); err == nil {
 		o.previous = new(o.Definition)
 	}
 	return o, err

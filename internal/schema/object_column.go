@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
+	"slipstream/internal/storedvalue"
 )
 
 func findColumnFailure(columns []*object) string {
@@ -269,6 +270,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 			UPDATE pg_attribute SET atthasmissing = true, attmissingval = array_in($3::text::cstring, atttypid, atttypmod)
 			WHERE attrelid = $1 AND attname = $2 RETURNING attmissingval::text NOT IN ($3, replace($3, '{-NaN}', '{NaN}'))
 				AND (SELECT typoutput FROM pg_type WHERE oid = atttypid) <> 'tsqueryout'::regproc -- It omits parentheses that $3 has.
+				OR (SELECT `+storedvalue.TypeCondition+` FROM pg_type t WHERE oid = atttypid) -- $3 may be rounded.
 			`, a.relation.storeOID, column.Name, column.MissingValue)
 		if isChanged {
 			return pgclient.UnsupportedError("the input function of its type changes the value")

@@ -21,8 +21,8 @@ type Options struct {
 	OverriddenSettings []string
 	// Snapshots, unless it is nil, is told when the store lacks the changes of an uncaptured commit.
 	Snapshots SnapshotControl
-	// IsSourceWAL, unless it is nil, reports whether the WAL decoder feeds the replica's relay.
-	IsSourceWAL func() bool
+	// GetSource, unless it is nil, returns the source that feeds the replica's relay.
+	GetSource func() Source
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer
 }

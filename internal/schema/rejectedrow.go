@@ -94,8 +94,8 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
-	return errors.Is(e, ErrSlowRows) || pgclient.IsRejectedEntry(e) || pgclient.IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{}) ||
-		errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem)
+	return errors.Is(e, ErrSlowRows) || pgclient.IsRejectedEntry(e) || pgclient.IsOversizedRow(e) || IsPartitionViolation(e) ||
+		e.isUndelivered() || errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem)
 }
 
 // IsDuplicateKey reports whether the table already has a row with the written key.
@@ -110,7 +110,9 @@ func (e *RejectedRowError) IsDuplicateKey() bool {
 //
 // Apply must be stopped. RunMaintenance must not run before the write has been repeated. A refusal waits for the table's readers.
 // With needsCatchUp, which follows ErrSlowRows, the table lacks only the commits after the store's position.
-func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position, options Options) (needsCatchUp bool, _ error) {
+func ResolveRejectedRow(
+	ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position, options Options,
+) (needsCatchUp bool, _ error) {
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) (err error) {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
@@ -119,8 +121,8 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 			needsCatchUp, err = session{store}.suspendSlowTable(ctx, rejected.Table, position)
 			return err
 		}
-		if errors.As(rejected, &change.InexactRowError{}) {
-			return session{store}.refuseInexactTable(ctx, rejected, options)
+		if rejected.isUndelivered() {
+			return session{store}.resolveUndeliveredRow(ctx, rejected, options.getSource())
 		}
 		return session{store}.resolveRejectedRow(ctx, rejected)
 	})

@@ -1,65 +1,99 @@
 package schema
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/source/wal/typecheck"
+	"slipstream/internal/storedvalue"
 )
 
-func (o Options) isSourceWAL() bool { return o.IsSourceWAL != nil && o.IsSourceWAL() }
+// Source is the kind of source that feeds a replica's relay. Each lacks some types that the other delivers.
+type Source int32
 
-// findSourceRefusal returns why the source of the replica's relay cannot deliver the rows of table, or "". A materialized view is copied instead.
-func (r *reconciler) findSourceRefusal(ctx context.Context, table *object, columns []*object) (string, error) {
-	needsCheck := func(column *object) bool { return typecheck.MayBeUndecodable(column.Type.ID) }
-	if table.Kind != description.KindTable || !r.options.isSourceWAL() || !slices.ContainsFunc(columns, needsCheck) {
-		return "", nil
+// The sources. A relay of an earlier release counts as SourcePgoutput, because it delivers no more types than that.
+const (
+	SourceUnknown Source = iota
+	SourceWAL
+	SourcePgoutput
+)
+
+func (o Options) getSource() Source {
+	if o.GetSource == nil {
+		return SourceUnknown
 	}
-	return r.findUndecodableColumn(ctx, table.storeOID)
+	return o.GetSource()
 }
 
-func (s session) findUndecodableColumn(ctx context.Context, storeOID uint32) (refusal string, err error) {
-	columns, err := typecheck.ListUndecodableColumns(ctx, s.conn, []uint32{storeOID})
+// findSourceRefusal returns why the source cannot deliver the rows of table, or "". A materialized view is copied instead.
+func (r *reconciler) findSourceRefusal(ctx context.Context, table *object, columns []*object) (string, error) {
+	needsCheck := func(column *object) bool { return typecheck.MayBeUndecodable(column.Type.ID) }
+	if table.Kind != description.KindTable || !slices.ContainsFunc(columns, needsCheck) {
+		return "", nil
+	}
+	return r.findUndeliverableColumn(ctx, table.storeOID, r.options.getSource())
+}
+
+func (s session) findUndeliverableColumn(ctx context.Context, storeOID uint32, source Source) (refusal string, _ error) {
+	listColumns, remedy := typecheck.ListUndecodableColumns, typecheck.Remedy
+	switch source {
+	case SourceUnknown:
+		return "", nil
+	case SourcePgoutput:
+		listColumns, remedy = typecheck.ListRoundedColumns, typecheck.RoundedRemedy
+	}
+	columns, err := listColumns(ctx, s.conn, []uint32{storeOID})
 	if len(columns) == 0 {
 		return "", err
 	}
-	return columns[0].FormatReason() + "; " + typecheck.Remedy, nil
+	return columns[0].FormatReason() + "; " + remedy, nil
 }
 
-// refuseInexactTable follows a row with change.InexactLayout. It names the column if its type is the cause.
-func (s session) refuseInexactTable(ctx context.Context, rejected *RejectedRowError, options Options) error {
-	var refusal string
-	storeOID, err := pgclient.QueryValue[uint32](ctx, s.conn, "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1", uint32(rejected.Table))
-	if err == nil && options.isSourceWAL() {
-		refusal, err = s.findUndecodableColumn(ctx, storeOID)
-	}
+// isUndelivered reports whether the rejected row has change.InexactLayout, or rounded text.
+func (e *RejectedRowError) isUndelivered() bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](e)
+	return isServerError && serverError.Code == storedvalue.RoundedTextCode || errors.As(e, &change.InexactRowError{})
+}
+
+// resolveUndeliveredRow refuses the table, and names the column if its type is the cause.
+func (s session) resolveUndeliveredRow(ctx context.Context, rejected *RejectedRowError, source Source) error {
+	const query = "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1"
+	storeOID, err := pgclient.QueryValue[uint32](ctx, s.conn, query, uint32(rejected.Table))
 	if err != nil {
 		return err
 	}
-	cause := choose(refusal != "", tablestate.CauseUndecodableType, tablestate.CauseValue)
-	return s.refuseTable(ctx, rejected.Table, cause, cmp.Or(refusal, rejected.Error()))
+	switch refusal, err := s.findUndeliverableColumn(ctx, storeOID, source); {
+	case err != nil:
+		return err
+	case refusal != "":
+		return s.refuseTable(ctx, rejected.Table, tablestate.CauseUndecodableType, refusal)
+	case errors.As(rejected, &change.InexactRowError{}):
+		return s.refuseTable(ctx, rejected.Table, tablestate.CauseValue, rejected.Error())
+	}
+	// The rounded text is an earlier relay's, or an added column's default that the WAL decoder has read by a query.
+	return tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CauseRejectedRow, rejected.Error())
 }
 
-// ListSourceDependentTables returns the refused tables that only the source pgoutput can deliver.
-func ListSourceDependentTables(ctx context.Context, store *pgx.Conn) ([]change.TableID, error) {
-	storeOIDs, err := pgclient.QueryRows(ctx, store, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.table_state WHERE is_leaf AND state = 'unreplicated'")
-	if err != nil || len(storeOIDs) == 0 {
-		return nil, err
+// ListDeliverableTables returns the tables that were refused for another source or by an earlier release, and that source can deliver.
+func ListDeliverableTables(ctx context.Context, store *pgx.Conn, source Source) (ids []change.TableID, _ error) {
+	type refusedTable struct{ ID, StoreOID uint32 }
+	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[refusedTable], `
+		SELECT id, store_oid FROM slipstream.table_state WHERE state = 'unreplicated' AND (cause = $1 OR reason = $2) ORDER BY id`,
+		tablestate.CauseUndecodableType, storedvalue.PublishedReason)
+	for _, table := range tables {
+		if refusal, err := (session{store}).findUndeliverableColumn(ctx, table.StoreOID, source); err != nil {
+			return nil, err
+		} else if refusal == "" {
+			ids = append(ids, change.TableID(table.ID))
+		}
 	}
-	columns, err := typecheck.ListUndecodableColumns(ctx, store, storeOIDs)
-	if err != nil {
-		return nil, err
-	}
-	storeOIDs = nil
-	for _, column := range columns {
-		storeOIDs = append(storeOIDs, column.TableOID)
-	}
-	return pgclient.QueryRows(ctx, store, pgx.RowTo[change.TableID], "SELECT id FROM slipstream.table_state WHERE store_oid = ANY ($1) ORDER BY id", storeOIDs)
+	return ids, err
 }

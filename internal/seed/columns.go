@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
+	"slipstream/internal/storedvalue"
 )
 
 // copyRangeByColumn copies rows that exceed the 1 GiB which PostgreSQL allows for a message or for a row in memory,
@@ -26,6 +27,11 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 	var values []string
 	for index, column := range table.Columns {
 		staging, selectList := fmt.Sprint("pg_temp.column_", index), "ctid, "+pgx.Identifier{column}.Sanitize()
+		value := "(SELECT value FROM " + staging + " WHERE source_tid = copied.source_tid)"
+		if table.IsStored(index) {
+			sample := fmt.Sprintf("ARRAY(SELECT %s FROM ONLY %s LIMIT 0)", pgx.Identifier{column}.Sanitize(), table.QualifiedName())
+			selectList, value = "ctid, text ''", storedvalue.FormatParse(value, sample)
+		}
 		if _, err := store.Exec(ctx, fmt.Sprintf("CREATE TABLE %s (source_tid, value) AS SELECT %s FROM ONLY %s WITH NO DATA; CREATE INDEX ON %[1]s (source_tid)",
 			staging, selectList, table.QualifiedName())); err != nil {
 			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
@@ -34,7 +40,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, isBinary); err != nil {
 			return err
 		}
-		values = append(values, "(SELECT value FROM "+staging+" WHERE source_tid = copied.source_tid)")
+		values = append(values, value)
 	}
 	tag, err := store.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.column_0 copied",
 		table.QualifiedName(), table.ColumnList(), strings.Join(values, ", ")))

@@ -55,7 +55,9 @@ type tableLoad struct {
 	// generatedSum is the result of formatHashSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint is set once a copied row can have a point for which scan.Reader.HasNaNPoint holds.
-	mayHaveNaNPoint, hasNaNPoint atomic.Bool
+	mayHaveNaNPoint atomic.Bool
+	// valueRefusal is set by searchChangedValues.
+	valueRefusal atomic.Pointer[string]
 	// fieldSum is the total of the fieldHashers of those ranges.
 	fieldSum atomic.Uint64
 	// frozen is nil if each range commits by itself.
@@ -277,8 +279,8 @@ func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx
 		}
 	}
 	if err := table.runUnlessChanged(func() error {
-		if table.hasNaNPoint.Load() {
-			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, nanPointReason)
+		if reason := table.valueRefusal.Load(); reason != nil {
+			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, *reason)
 		}
 		return l.checkGeneratedValues(ctx, store, table)
 	}); err != nil {
@@ -318,7 +320,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
 	}
 	if err == nil {
-		err = cmp.Or(searchNaNPoints(ctx, reader, task), addGeneratedValues(ctx, reader, task))
+		err = cmp.Or(searchChangedValues(ctx, reader, task), addGeneratedValues(ctx, reader, task))
 	}
 	switch {
 	case err == nil:

@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
+	"slipstream/internal/storedvalue"
 )
 
 // tableDefinition is the store's part of a rowset.Table.
@@ -53,6 +54,8 @@ type column struct {
 	// because an array cannot hold arrays. Both are zero until that domain exists.
 	ElementType, ArrayType uint32
 	IsBinary               bool
+	// IsStored is set if that text is the one of package storedvalue.
+	IsStored bool
 	// BaseType is Type without its domains, and zero under a nondeterministic collation.
 	BaseType uint32
 	// InnerType is Type without its domains, arrays and ranges. InnerKind is its typtype.
@@ -63,9 +66,9 @@ type column struct {
 	keyComparison
 }
 
-const listColumnsSQL = `
+var listColumnsSQL = `
 SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
-	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0,
+	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0, ` + storedvalue.TypeCondition + `,
 	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid ELSE nested.types[1] END,
 	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
 	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/storedvalue"
 )
 
 // These value indexes mark the parameters that carry no column: rowset.Row.Count, the row's index
@@ -81,7 +82,9 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 	r.parameters = append(r.parameters, arrayParameter{valueIndex, source.ElementType})
 	r.parameterTypes = append(r.parameterTypes, source.ArrayType)
 	value := fmt.Sprintf("source.value_%d", len(r.parameters))
-	if source.ElementType != source.Type {
+	if source.IsStored {
+		value = storedvalue.FormatParse(value, "'{}'::"+source.TypeName+"[]")
+	} else if source.ElementType != source.Type {
 		value += "::" + source.TypeName
 	}
 	return value

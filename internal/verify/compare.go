@@ -239,7 +239,7 @@ func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) 
 	table := c.tables[side]
 	expressions := make([]string, len(table.Columns))
 	for index := range expressions {
-		if expressions[index] = table.FormatValue(index); !table.HasBinaryFormat[index] {
+		if expressions[index] = table.FormatValue(index); !table.HasBinaryFormat[index] && !table.IsStored(index) {
 			// A cast to text can call a function of the type's owner.
 			expressions[index] = fmt.Sprintf("CASE num_nulls(%[1]s) WHEN 0 THEN concat(%[1]s) END AS %[1]s", expressions[index])
 		}

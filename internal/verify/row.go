@@ -51,7 +51,7 @@ func newRowHasher(table *scan.Table, types containerTypes) *rowHasher {
 		}
 		_, isContainer := types[table.ColumnTypes[index]]
 		hasher.isContainer = append(hasher.isContainer, isContainer && table.HasBinaryFormat[index])
-		hasher.isISN = append(hasher.isISN, types.isISN(table.ColumnTypes[index]))
+		hasher.isISN = append(hasher.isISN, types.isISN(table.ColumnTypes[index]) && !table.IsStored(index))
 	}
 	return hasher
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,13 +31,27 @@ var contribSamples = []columnSample{
 	{"ean13", `lpad(n::text, 12, '0') || '0!'`, true},
 }
 
-func startClusterWithExtensions(t *testing.T, options clustertest.Options, extensions ...string) *clustertest.Cluster {
+// hiddenParts has, by type, expressions for what the text of the column value omits.
+var hiddenParts = map[string]string{
+	"seg": "seg_lower(value)", "issn": "value::ean13", "code": "is_valid(value)",
+	"box2d": "value::geometry", "box3d": "value::geometry", "spheroid": "ST_LengthSpheroid('LINESTRING(0 0,1 1)', value)",
+}
+
+var roundedSamples = []columnSample{
+	{"seg", "'1.2345678 .. ' || n + 0.5", true},
+	{"issn", `'977' || lpad(n::text, 7, '0') || '05?'`, true},
+	{"code", `lpad(n::text, 11, '0') || '0!'`, true},
+}
+
+// requireExtensions skips the test unless the extensions and the WAL decoder are available,
+// and returns the SQL that creates the extensions.
+func requireExtensions(t *testing.T, names ...string) (sql string) {
 	pgtest.RequireWALDecoder(t)
-	pgtest.Start(t, nil).RequireExtensions(t, extensions...)
-	for _, name := range extensions {
-		options.Fixture = "CREATE EXTENSION " + name + " CASCADE;" + options.Fixture
+	pgtest.Start(t, nil).RequireExtensions(t, names...)
+	for _, name := range names {
+		sql += "CREATE EXTENSION " + name + " CASCADE;"
 	}
-	return clustertest.Start(t, options)
+	return sql
 }
 
 // createSampleTables returns a table with the sample in a column, a keyless one and, if the type can be a key, one with that key.
@@ -52,7 +67,8 @@ func createSampleTables(t *testing.T, c *clustertest.Cluster, index int, sample 
 	return tables
 }
 
-// formatSampleWrites returns statements that insert ten rows from firstID on, and then update and delete some of those and of the ten before.
+// formatSampleWrites returns statements that insert ten rows from firstID on,
+// and then update and delete some of those and of the ten before.
 func formatSampleWrites(table string, sample columnSample, firstID int) string {
 	return fmt.Sprintf(`INSERT INTO %[1]s SELECT n, (%[2]s)::%[3]s FROM generate_series(%[4]d, %[4]d + 9) n;
 		UPDATE %[1]s SET value = (SELECT (%[2]s)::%[3]s FROM (SELECT id + 1000000 AS n) s) WHERE id IN (%[4]d, %[4]d - 1);
@@ -70,10 +86,10 @@ func checkOneSeedOnWAL(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
-// checkSamplesUnderLoad adds each type while a table is written and read. It then takes the tables through verify, a copy and a peer's seed.
-func checkSamplesUnderLoad(t *testing.T, c *clustertest.Cluster, samples []columnSample) {
-	c.ExecPrimary(t, "CREATE TABLE booking (id serial PRIMARY KEY)")
-	c.WaitUntilCaughtUp(t)
+// checkSamplesUnderLoad runs typesSQL and adds each type while another table is written and read.
+// It then takes the tables through verify, a copy and a peer's seed.
+func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample) {
+	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE booking (id serial PRIMARY KEY)"})
 	writer, reader := c.ConnectPrimary(t), connectReplica(t, c)
 	stopWrites := repeatInBackground(t, func(ctx context.Context) error {
 		_, err := writer.Exec(ctx, "INSERT INTO booking SELECT FROM pg_sleep(0.002)")
@@ -83,6 +99,7 @@ func checkSamplesUnderLoad(t *testing.T, c *clustertest.Cluster, samples []colum
 		_, err := reader.Exec(ctx, "SELECT max(id), pg_sleep(0.002) FROM booking")
 		return err
 	})
+	c.ExecPrimary(t, typesSQL)
 	var allTables []string
 	for index, sample := range samples {
 		tables := createSampleTables(t, c, index, sample)
@@ -97,7 +114,7 @@ func checkSamplesUnderLoad(t *testing.T, c *clustertest.Cluster, samples []colum
 	}
 	stopReads()
 	stopWrites()
-	c.CompareTables(t)
+	compareSampleTables(t, c, samples)
 	checkOneSeedOnWAL(t, c)
 	if log := cluster.ReadLogTail(c.Replicas[0].LogPath(), 1<<20); strings.Contains(log, "sample_") {
 		t.Errorf("a table was copied or refused:\n%s", log)
@@ -111,32 +128,50 @@ func checkSamplesUnderLoad(t *testing.T, c *clustertest.Cluster, samples []colum
 	for index, sample := range samples {
 		c.ExecPrimary(t, formatSampleWrites(fmt.Sprintf("sample_%d_1", index), sample, 30))
 	}
+	compareSampleTables(t, c, samples)
+}
+
+// compareSampleTables also compares the hiddenParts.
+func compareSampleTables(t *testing.T, c *clustertest.Cluster, samples []columnSample) {
+	t.Helper()
 	c.CompareTables(t)
+	for index, sample := range samples {
+		query := fmt.Sprintf("SELECT string_agg(concat(%s), ' ' ORDER BY id) FROM sample_%d_1", cmp.Or(hiddenParts[sample.typeName], "id"), index)
+		expected := pgtest.QueryValue[string](t, c.ConnectPrimary(t), query)
+		for replicaIndex := range c.Replicas {
+			if actual := pgtest.QueryValue[string](t, c.ConnectReplicaWithLongWait(t, replicaIndex), query); actual != expected {
+				t.Errorf("%s returned %s on replica %d, expected %s", query, actual, replicaIndex, expected)
+			}
+		}
+	}
 }
 
 func TestContribTypesStayOnTheWALDecoder(t *testing.T) {
 	t.Parallel()
-	checkSamplesUnderLoad(t, startClusterWithExtensions(t, clustertest.Options{}, "ltree", "intarray", "isn"), contribSamples)
+	typesSQL := requireExtensions(t, "ltree", "intarray", "isn", "seg") + "CREATE DOMAIN code AS upc NOT NULL"
+	checkSamplesUnderLoad(t, typesSQL, slices.Concat(contribSamples, roundedSamples))
 }
 
 func TestPostGISTypesStayOnTheWALDecoder(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithExtensions(t, clustertest.Options{Fixture: `
-		CREATE DOMAIN depot AS geography(Point); CREATE TYPE route AS (id int, stops depot[]); CREATE TYPE shaperange AS RANGE (subtype = geometry)`,
-	}, "postgis_raster")
-	checkSamplesUnderLoad(t, c, []columnSample{
+	typesSQL := requireExtensions(t, "postgis_raster") + `CREATE DOMAIN depot AS geography(Point);
+		CREATE TYPE route AS (id int, stops depot[]); CREATE TYPE shaperange AS RANGE (subtype = geometry)`
+	checkSamplesUnderLoad(t, typesSQL, []columnSample{
 		{"geometry(PointZ, 3857)", "ST_SetSRID(ST_MakePoint(n / 3.0, 1, 2), 3857)", true},
 		{"geometry", "ST_Collect(ST_Buffer(ST_MakePoint(n, 1), 1, 100), 'POINT EMPTY')", false},
 		{"geography", "ST_MakeLine(ST_MakePoint(n / 1e5, 1), ST_MakePoint(2, 2))", true},
 		{"route", "ROW(n, ARRAY[ST_MakePoint(n / 1e5, 1)::geography::depot, NULL])", false},
 		{"shaperange", "shaperange(ST_MakePoint(n, 1), NULL)", false},
 		{"raster", "ST_AddBand(ST_MakeEmptyRaster(30, 31, n / 3.0, 0, 1), '32BF'::text, n / 7.0, -1)", false},
+		{"box2d", "ST_Expand(Box2D(ST_MakePoint(n / 3.0::float8, 1)), n % 2 - 0.5)", false},
+		{"box3d", "Box3D(ST_SetSRID(ST_MakePoint(n / 3.0::float8, 1, 2), 3857))", false},
+		{"spheroid", `'SPHEROID["test",' || 6378137 + n / 3.0::float8 || ',298.25722356345678]'`, false},
 	})
 }
 
 func TestPgvectorTypesStayOnTheWALDecoder(t *testing.T) {
 	t.Parallel()
-	checkSamplesUnderLoad(t, startClusterWithExtensions(t, clustertest.Options{}, "vector"), []columnSample{
+	checkSamplesUnderLoad(t, requireExtensions(t, "vector"), []columnSample{
 		{"vector(3)", "ARRAY[n, n / 3.0, -1]", true},
 		{"vector", "(SELECT array_agg(sin(n + i)) FROM generate_series(1, 1536) i)", false},
 		{"halfvec[]", "ARRAY[ARRAY[n % 2000, n / 2000]::halfvec, NULL]", false},
@@ -144,7 +179,39 @@ func TestPgvectorTypesStayOnTheWALDecoder(t *testing.T) {
 	})
 }
 
-const undecodableReason = "column permission holds type aclitem, which the source wal cannot decode; run the relays with --source pgoutput"
+const (
+	undecodableReason = "column permission holds type aclitem, which the source wal cannot decode; run the relays with --source pgoutput"
+	roundedReason     = "column value holds type public.seg, whose text is rounded by the source pgoutput; run the relays with --source wal"
+)
+
+func TestRoundedTypeInADefaultALoadAndAView(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: requireExtensions(t, "seg") + `
+		CREATE ROLE alice; CREATE TABLE owned (id int PRIMARY KEY, value seg, note text); ALTER TABLE owned OWNER TO alice;
+		INSERT INTO owned VALUES (1, '1.2345678', E'a\tb'), (2, NULL, NULL);
+		CREATE TABLE widened (id int); ALTER TABLE widened REPLICA IDENTITY FULL; INSERT INTO widened VALUES (1), (2);
+		CREATE MATERIALIZED VIEW report AS TABLE owned; CREATE UNIQUE INDEX ON report (id)`})
+	for _, script := range []string{
+		"ALTER TABLE widened ADD value seg DEFAULT '2.3456789'", "DELETE FROM widened WHERE id = 1",
+		"CREATE TABLE loaded AS TABLE owned; ALTER TABLE loaded ADD PRIMARY KEY (id)",
+		"UPDATE owned SET value = '3.4567891' WHERE id = 2; REFRESH MATERIALIZED VIEW CONCURRENTLY report",
+	} {
+		c.ExecPrimary(t, script)
+		waitForCopies(t, c)
+	}
+	reader := connectReplica(t, c)
+	for _, table := range []string{"owned", "widened", "loaded", "report"} {
+		query := "SELECT array_agg(seg_lower(value) ORDER BY id)::text FROM " + table
+		expected := pgtest.QueryValue[string](t, c.ConnectPrimary(t), query)
+		if actual := pgtest.QueryValue[string](t, reader, query); actual != expected {
+			t.Errorf("%s has %s, expected %s", table, actual, expected)
+		}
+	}
+	checkCommand(t, c, true, "tables are equal", "verify")
+	checkOneSeedOnWAL(t, c)
+	checkRefused(t, reader, `SELECT slipstream.build_array('', '{}'::seg[])`, "permission denied")
+	checkRefused(t, reader, `SELECT slipstream.parse_stored_value('', '{}'::seg[])`, "permission denied")
+}
 
 func TestUndecodableTypeRefusesOnlyItsTable(t *testing.T) {
 	t.Parallel()
@@ -156,7 +223,8 @@ func TestUndecodableTypeRefusesOnlyItsTable(t *testing.T) {
 	reader := connectReplica(t, c)
 	checkRefused(t, reader, "TABLE seeded", undecodableReason)
 
-	c.ExecPrimary(t, "ALTER TABLE altered ADD permission aclitem; CREATE DOMAIN right_item AS aclitem; CREATE TABLE empty (permission right_item, id int PRIMARY KEY)")
+	c.ExecPrimary(t, `ALTER TABLE altered ADD permission aclitem;
+		CREATE DOMAIN right_item AS aclitem; CREATE TABLE empty (permission right_item, id int PRIMARY KEY)`)
 	c.ExecPrimary(t, `CREATE TABLE filled (LIKE seeded INCLUDING ALL); INSERT INTO filled VALUES (1, '=r/postgres');
 		INSERT INTO seeded TABLE filled; INSERT INTO booking VALUES (1); REFRESH MATERIALIZED VIEW report`)
 	waitForCopies(t, c)
@@ -192,21 +260,25 @@ func newRelayChain() func(*cluster.NodeConfig) {
 
 func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithExtensions(t, clustertest.Options{
-		RelayCount: 2, Fixture: "CREATE TABLE access (id int PRIMARY KEY, permission aclitem); INSERT INTO access VALUES (1, '=r/postgres')",
+	c := clustertest.Start(t, clustertest.Options{
+		RelayCount: 2, Fixture: requireExtensions(t, "ltree", "intarray", "isn", "seg") +
+			"CREATE TABLE access (id int PRIMARY KEY, permission aclitem); INSERT INTO access VALUES (1, '=r/postgres');" +
+			"CREATE TABLE span (id int PRIMARY KEY, value seg); INSERT INTO span VALUES (1, '1.2345678')",
 		ConfigureNode: func(node *cluster.NodeConfig) {
 			if node.Role == cluster.RoleRelay {
 				node.Source = []string{"pgoutput", "wal"}[node.Index]
 			}
 		},
-	}, "ltree", "intarray", "isn")
+	})
 	useRelay := func(index int) {
 		if !c.Relays[index].IsRunning() {
 			testsupport.RequireNoError(t, c.Relays[index].Start())
 			c.AwaitReady(t)
 		}
 		c.Relays[1-index].Kill()
-		pgtest.WaitUntil(t, "the replica uses the other relay", func() bool { return c.GetReplicaStatus(t, 0).RelayAddress == c.Relays[index].ListenAddress })
+		pgtest.WaitUntil(t, "the replica uses the other relay", func() bool {
+			return c.GetReplicaStatus(t, 0).RelayAddress == c.Relays[index].ListenAddress
+		})
 	}
 	useRelay(0)
 	var tables [][]string
@@ -221,7 +293,9 @@ func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
 		}
 	}
 	writeSamples(10)
-	c.CompareTables(t)
+	c.ExecPrimary(t, "INSERT INTO span VALUES (2, '2.3456789')")
+	c.CompareTables(t, "public.span")
+	checkRefused(t, connectReplica(t, c), "TABLE span", roundedReason)
 
 	useRelay(1)
 	writeSamples(20)
@@ -230,10 +304,38 @@ func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
 	c.CompareTables(t, "public.access")
 	checkRefused(t, connectReplica(t, c), "TABLE access", undecodableReason)
 
+	waitForReplica(t, connectReplica(t, c), "SELECT seg_lower(value) = 2.3456789::float4 FROM span WHERE id = 2")
+
 	useRelay(0)
 	writeSamples(30)
 	c.CompareTables(t)
+	c.ExecPrimary(t, "DELETE FROM span WHERE id = 1; INSERT INTO span VALUES (3, '3.4567891')")
+	c.CompareTables(t, "public.span")
+	checkRefused(t, connectReplica(t, c), "TABLE span", roundedReason)
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
 		t.Errorf("the replica has seeded %d times: %s", status.SeedCount, status.SeedReason)
 	}
+}
+
+// PostgreSQL prints this path as $.a * $.b.abs() + 1.
+func TestJSONPathWithUnprintedParentheses(t *testing.T) {
+	t.Parallel()
+	const fillSQL = `CREATE TABLE %s (id int PRIMARY KEY, paths jsonpath[]);
+		INSERT INTO %[1]s VALUES (1, ARRAY['($.a * $.b).abs() + 1'::jsonpath])`
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: fmt.Sprintf(fillSQL, "seeded")})
+		c.ExecPrimary(t, fmt.Sprintf(fillSQL, "logged"))
+		c.WaitUntilCaughtUp(t)
+		reader := connectReplica(t, c)
+		checkRefused(t, reader, "TABLE seeded", "whose parentheses PostgreSQL does not send")
+		var err error
+		if result := pgtest.QueryValue[int](t, reader, `SELECT jsonb_path_query('{"a": -2, "b": 3}', paths[1])::int FROM logged`); result != 7 {
+			err = fmt.Errorf("the path gives %d, expected 7", result)
+		}
+		if source == "pgoutput" {
+			testsupport.ExpectKnownIssue(t, "On pgoutput, a jsonpath can lose parentheses", "gives -5", err)
+		} else {
+			testsupport.RequireNoError(t, err)
+		}
+	})
 }

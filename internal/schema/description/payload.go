@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"slipstream/internal/sqltext"
+	"slipstream/internal/storedvalue"
 )
 
 const (
@@ -159,7 +160,16 @@ func (f Fields) Encode() []byte {
 
 func (f Fields) Decode() (Definition, error) {
 	var d Definition
-	return d, DecodeJSON(f.Encode(), &d)
+	return d, DecodeDefinition(f.Encode(), &d)
+}
+
+// DecodeDefinition is DecodeJSON for a Definition. It drops the Reason that is meant only for an earlier release.
+func DecodeDefinition(encoded []byte, d *Definition) error {
+	err := DecodeJSON(encoded, d)
+	if d.Reason == storedvalue.PublishedReason {
+		d.Reason = ""
+	}
+	return err
 }
 
 func EncodeEvent(class Class, oid uint32, definition Fields) string {

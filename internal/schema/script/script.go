@@ -4,6 +4,8 @@ package script
 import (
 	"embed"
 	"strings"
+
+	"slipstream/internal/storedvalue"
 )
 
 //go:embed sql
@@ -57,6 +59,8 @@ func Read(ownFiles embed.FS, names ...string) string {
 	}
 	return strings.NewReplacer("/* fixed settings */", FormatSettings("\n    SET ", ""),
 		"/* result settings */", strings.Join(ResultSettings, ","),
+		"/* is stored type */", storedvalue.TypeCondition, "/* rounded text code */", storedvalue.RoundedTextCode,
+		"/* stored type reason */", storedvalue.PublishedReason,
 		"/* function behavior */", readFile(commonFiles, "function_behavior")).Replace(script.String())
 }
 

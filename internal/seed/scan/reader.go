@@ -116,6 +116,11 @@ func (r *Reader) prepareCopySource(ctx context.Context, table *Table, selectList
 		if len(table.Ranges) == 1 && !table.isMaterializedView && selectList != "" && selectList == table.ColumnList() {
 			return table.QualifiedName() + " (" + selectList + ")", nil // This form does not use the planner.
 		}
+		if table.HasStoredColumn() {
+			if err := r.createArrayReader(ctx); err != nil {
+				return "", err
+			}
+		}
 		query, err = r.prepareRestrictedQuery(ctx, table, query)
 	}
 	return "(" + query + ")", err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -12,6 +13,7 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/storedvalue"
 )
 
 // rangeBytes is the amount of data, TOAST included, in one block range. It bounds how long a table
@@ -36,10 +38,12 @@ type Table struct {
 	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
 	HasBinaryFormat []bool
 	// HasInexactText is set for each of Columns that holds a box, whose input function orders the corners, a tsquery,
-	// whose text lacks parentheses, or a float, whose text lacks the sign and the payload of NaN.
+	// whose text lacks parentheses, or a float, whose text lacks the sign and the payload of NaN. It is also set if IsStored holds.
 	HasInexactText []bool
 	// HasModifier is set for each of Columns whose type has a modifier, at any depth.
 	HasModifier []bool
+	// StoredLengths has the length of the type of each of Columns that FormatValue reads as package storedvalue defines, and else 0.
+	StoredLengths []int16
 	// GeneratedColumns are the quoted names of the stored generated columns.
 	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
@@ -53,6 +57,10 @@ type Table struct {
 	isMaterializedView bool
 	// hasExpressions is set if an index or a statistics object has one.
 	hasExpressions bool
+	// hasJSONPath is set if one of Columns holds that type.
+	hasJSONPath bool
+	// arrayReader is the function of storedvalue.FormatRead.
+	arrayReader string
 	// baseTypes are ColumnTypes without their domains.
 	baseTypes []uint32
 	// alias is empty, or an AS clause that gives the present columns the names that they have in the snapshot.
@@ -74,9 +82,10 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
-const describeSQL = `
+var describeSQL = `
 SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
     columns.has_modifier,
+    columns.stored_lengths, coalesce(columns.has_jsonpath, false),
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
@@ -88,7 +97,9 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
             SELECT a.atttypid, 0 UNION ALL SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = base.oid), depth + 1 FROM base WHERE oid <> 0)
         SELECT oid FROM base WHERE oid <> 0 ORDER BY depth DESC LIMIT 1
     ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text,
-        array_agg(a.atttypmod >= 0 OR has_inner_modifier ORDER BY ordinal) AS has_modifier
+        array_agg(a.atttypmod >= 0 OR has_inner_modifier ORDER BY ordinal) AS has_modifier,
+        array_agg((SELECT CASE WHEN ` + storedvalue.TypeCondition + ` THEN typlen ELSE 0::int2 END
+            FROM pg_type t WHERE t.oid = a.atttypid) ORDER BY ordinal) AS stored_lengths, bool_or(is_jsonpath) AS has_jsonpath
     FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name, LATERAL (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
@@ -100,8 +111,9 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT bool_and((SELECT t.typsend::oid <> 0 AND t.typreceive::oid <> 0 FROM pg_type t WHERE t.oid = contained.oid)),
             bool_or(oid = ANY ('{tsquery,float4,float8}'::regtype[]::oid[])), -- A box has elements of float8.
             bool_or((SELECT typtypmod >= 0 OR typrelid <> 0 AND (SELECT max(atttypmod) >= 0 FROM pg_attribute WHERE attrelid = typrelid) IS TRUE
-                FROM pg_type t WHERE t.oid = contained.oid))
-        FROM contained) formats(is_binary, is_inexact, has_inner_modifier)
+                FROM pg_type t WHERE t.oid = contained.oid)),
+            bool_or(oid = 'jsonpath'::regtype)
+        FROM contained) formats(is_binary, is_inexact, has_inner_modifier, is_jsonpath)
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
@@ -109,7 +121,10 @@ WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 // error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
 // those of the present files, so they hold for the snapshot only if a later CopyRange or VisitChangedTables finds no change.
 func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, error) {
-	described := &Table{Table: table}
+	described := &Table{Table: table, arrayReader: storedvalue.StoreReader}
+	if r.snapshot.isPrimary {
+		described.arrayReader = temporaryArrayReader
+	}
 	statistics := &described.Statistics
 	var blockSize int64
 	var toastOID uint32
@@ -118,7 +133,8 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat,
-			&described.HasInexactText, &described.HasModifier, &described.GeneratedColumns,
+			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath,
+			&described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.hasExpressions); err != nil {
 			return err
 		}
@@ -127,6 +143,9 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 	})
 	if err != nil {
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
+	}
+	for index := range described.HasInexactText {
+		described.HasInexactText[index] = described.HasInexactText[index] || described.IsStored(index)
 	}
 	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes)
 	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
@@ -155,10 +174,23 @@ func divideBlocks(blockCount, totalBytes int64) []BlockRange {
 	return ranges
 }
 
-// FormatValue returns the expression that reads the column at index exactly. The output and send
+// IsStored reports whether the column at index travels as package storedvalue defines.
+func (t *Table) IsStored(index int) bool {
+	return index < len(t.StoredLengths) && t.StoredLengths[index] > 0
+}
+
+// HasStoredColumn reports whether IsStored holds for a column.
+func (t *Table) HasStoredColumn() bool {
+	return slices.ContainsFunc(t.StoredLengths, func(length int16) bool { return length > 0 })
+}
+
+// FormatValue returns the element of a select list that reads the column at index exactly. The output and send
 // functions of xml change a value's declaration, and its cast to text does not.
 func (t *Table) FormatValue(index int) string {
 	name := pgx.Identifier{t.Columns[index]}.Sanitize()
+	if t.IsStored(index) {
+		return storedvalue.FormatRead(t.arrayReader, name, t.StoredLengths[index]) + " AS " + name
+	}
 	switch t.baseTypes[index] {
 	case pgtype.XMLOID:
 		return name + "::text"

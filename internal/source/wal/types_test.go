@@ -129,7 +129,8 @@ var typeSamples = []typeSample{
 	{"ltree", []string{"", "a.sixsix.seven77.b"}},
 	{"lquery", []string{"*", "a.*{2}.!b@|seven77%*|eight888.*{,3}.*{1,}.c{2,4}.d{,}.e{0}.*{0,0}"}},
 	{"ltxtquery", []string{"a", "!a@ & (bb* | c%@*) & !(d | e & f) | !!g | (h | i)"}},
-	{"jsonpath", []string{"$", `strict $.a[*]."é\n".**{2 to last} ? (@ > -1.50 && @ like_regex "^a" flag "iq").size() + $x`, "='$' || repeat('.abc', 3000)"}},
+	{"jsonpath", []string{"$", `strict $.a[*]."é\n".**{2 to last} ? (@ > -1.50 && @ like_regex "^a" flag "iq").size() + $x`,
+		"='$' || repeat('.abc', 3000)"}},
 	{"cube", []string{"(1,2,3)", "(1,2),(3,4)"}},
 }
 
@@ -244,13 +245,15 @@ func TestMissingValuesFromSnapshot(t *testing.T) {
 func TestValueWithoutConversionMarksOnlyItsRow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	f.exec(`CREATE EXTENSION isn; CREATE TABLE grants (id int PRIMARY KEY, permission aclitem, books isbn[], note text); CALL publish('grants');
+	f.exec(`CREATE EXTENSION isn;
+		CREATE TABLE grants (id int PRIMARY KEY, permission aclitem, books isbn[], note text); CALL publish('grants');
 		CREATE TABLE unpublished (id int); ALTER TABLE unpublished ADD books isbn[] DEFAULT '{978-0-393-04002-9}'`)
 	testsupport.RequireNoError(t, CheckSupport(t.Context(), f.dsn))
 	f.startDecoder()
 	f.exec("INSERT INTO grants VALUES (1, NULL, NULL, 'a'), (2, 'postgres=r/postgres', NULL, 'b'), (3, NULL, '{978-0-393-04002-9}', 'c')",
 		"INSERT INTO grants VALUES (4, 'postgres=r/postgres', NULL, 'd') ON CONFLICT DO NOTHING",
-		"ALTER TABLE grants REPLICA IDENTITY FULL", "UPDATE grants SET permission = NULL WHERE id = 2", "INSERT INTO grants (id, note) VALUES (5, 'e')")
+		"ALTER TABLE grants REPLICA IDENTITY FULL", "UPDATE grants SET permission = NULL WHERE id = 2",
+		"INSERT INTO grants (id, note) VALUES (5, 'e')")
 	var actual []string
 	for _, row := range f.listChanges() {
 		values, err := row.New.Split(nil)

@@ -9,3 +9,5 @@ So are those with `spheroid`, which has no binary format either. Set-up unpublis
 The point has [its own entry](../seeding/postgis-nan-point.md).
 
 **Cost.** Tables with the three types are no longer readable on replicas. `geometry` holds a box exactly.
+
+**Later,** the WAL decoder came to deliver these types [as their stored bytes](../../decisions/sources/extension-types.md#stored-bytes-for-six-types). pgoutput still refuses their tables.

@@ -71,8 +71,6 @@ LEFT JOIN LATERAL (
         WHEN t.typtype = 'b' AND t.oid >= 16384 AND (t.typelem = 0 OR t.typlen <> -1) AND NOT EXISTS (
             SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e' OFFSET 0)
             THEN 'a base type that belongs to no extension'
-        WHEN t.typtype = 'b' AND t.typname IN ('seg', 'box2d', 'box3d', 'spheroid', 'issn') AND t.typsend = 0
-            THEN 'which has no binary format, and whose text is rounded'
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)

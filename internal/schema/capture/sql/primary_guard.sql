@@ -83,7 +83,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.defer_mispublished_tables() RETURNS void LANGUAGE sql AS $$
     INSERT INTO slipstream.deferred_table
     SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'rm'))
-    WHERE CASE WHEN slipstream.is_materialized_view(table_oid) THEN refusal LIKE '%text is rounded' -- Earlier releases accepted some such types.
+    -- The previous release has refused the views with such types, and an earlier one has accepted them.
+    WHERE CASE WHEN slipstream.is_materialized_view(table_oid) THEN slipstream.has_stored_type(table_oid)
         ELSE (refusal IS NULL) <> slipstream.is_published(table_oid) END
 $$;
 

@@ -161,11 +161,19 @@ BEGIN
     RETURN (SELECT max(oid)::text FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = ANY (/* publication oids */));
 END $$;
 
+-- See internal/storedvalue.
+CREATE OR REPLACE FUNCTION slipstream.has_stored_type(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_attribute, LATERAL (SELECT * FROM pg_type WHERE oid = atttypid OFFSET 0) t
+        WHERE attrelid = table_oid AND atttypid >= 16384 AND /* is stored type */);
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.make_replication_entry(mode text, table_oid oid, published boolean, refusal text, key_columns int2[])
 RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry(mode, 'replication', table_oid, 0, table_oid, jsonb_build_object('key', key_columns,
         'version', slipstream.get_member_version(table_oid),
-        'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published') END))
+        'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published')
+            WHEN slipstream.has_stored_type(table_oid) THEN '/* stored type reason */' END))
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$

@@ -141,7 +141,8 @@ func (q *booleanQuery) appendExpression(output []byte, index int, parent byte, d
 	return output
 }
 
-// formatLtxtquery takes an item count, the items and their terminated labels. An operand ends with its modifiers, and its label's length and offset.
+// formatLtxtquery takes an item count, the items and their terminated labels.
+// An operand ends with its modifiers, and its label's length and offset.
 func formatLtxtquery(output, payload []byte) ([]byte, error) {
 	const itemSize = 12
 	input := cursor{rest: payload}

@@ -1,5 +1,6 @@
-// Package datum converts PostgreSQL's on-disk values to the binary format of their types' send functions, or to text for a type without one,
-// without encoding conversion. Its output is byte for byte what pgoutput sends, except where a conversion's comment says otherwise.
+// Package datum converts PostgreSQL's on-disk values to the binary format of their types' send functions, or to text for a type
+// without one, without encoding conversion.
+// Its output is byte for byte what pgoutput sends, except where a conversion's comment says otherwise.
 package datum
 
 import (

@@ -2,8 +2,8 @@ package datum
 
 import (
 	"fmt"
-	"maps"
-	"slices"
+
+	"slipstream/internal/storedvalue"
 )
 
 // extensionType has the conversions of one base type. Either can be nil.
@@ -23,7 +23,7 @@ var extensionTypes = map[string]extensionType{
 	"hstore":    {extension: "hstore", sent: newVariable(convertHstore)},
 	"query_int": {extension: "intarray", text: newVariable(formatQueryInt)},
 
-	"ean13": isnType, "isbn": isnType, "isbn13": isnType, "ismn": isnType, "ismn13": isnType, "issn": isnType, "issn13": isnType, "upc": isnType,
+	"ean13": isnType, "isbn": isnType, "isbn13": isnType, "ismn": isnType, "ismn13": isnType, "issn13": isnType,
 
 	"ltree": newLtreeType(formatLtree), "lquery": newLtreeType(formatLquery), "ltxtquery": newLtreeType(formatLtxtquery),
 
@@ -46,6 +46,9 @@ func newLtreeType(format conversion) extensionType {
 // NewTextOnly is NewBase for a type without a send function. Its values are converted to text, as pgoutput sends them.
 func NewTextOnly(storage Storage, name string, oid uint32) *Type {
 	known := extensionTypes[name].text
+	if storedvalue.Extensions[name] != "" && storage.Length > 0 {
+		known = &Type{Storage: storage, convert: formatStoredBytes}
+	}
 	if known == nil || known.Length != storage.Length {
 		return NewUnsupported(storage, name, oid)
 	}
@@ -55,9 +58,11 @@ func NewTextOnly(storage Storage, name string, oid uint32) *Type {
 
 // ListExtensionTypes returns the names of the extensions' types that have a conversion, and the extension of each.
 func ListExtensionTypes() (typeNames, extensionNames []string) {
-	typeNames = slices.Sorted(maps.Keys(extensionTypes))
-	for _, name := range typeNames {
-		extensionNames = append(extensionNames, extensionTypes[name].extension)
+	for name, known := range extensionTypes {
+		typeNames, extensionNames = append(typeNames, name), append(extensionNames, known.extension)
+	}
+	for name, extension := range storedvalue.Extensions {
+		typeNames, extensionNames = append(typeNames, name), append(extensionNames, extension)
 	}
 	return typeNames, extensionNames
 }

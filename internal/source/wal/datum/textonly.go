@@ -1,11 +1,19 @@
 package datum
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
+
+	"slipstream/internal/storedvalue"
 )
+
+// formatStoredBytes writes what package storedvalue defines, where pgoutput sends rounded text.
+func formatStoredBytes(output, payload []byte) ([]byte, error) {
+	return hex.AppendEncode(append(output, storedvalue.Prefix...), payload), nil
+}
 
 // formatISN writes a number of the extension isn, whose lowest bit marks a corrected check digit. Unlike pgoutput, it always writes
 // the 13 digits without hyphens, which every type of that extension accepts. The hyphens need tables that change with each release.

@@ -22,7 +22,8 @@ func TestListUndecodableColumns(t *testing.T) {
 	oids := pgtest.QueryValue[[]uint32](t, conn, `SELECT '{plain,"\"Nested\"",ranged}'::regclass[]::oid[]`)
 	actual, err := ListUndecodableColumns(t.Context(), conn, oids)
 	testsupport.RequireNoError(t, err)
-	if expected := []Column{{oids[1], `"Nested"`, `"First"`, "aclitem"}, {oids[2], "ranged", "spans", "vector"}}; !slices.Equal(actual, expected) {
+	expected := []Column{{oids[1], `"Nested"`, `"First"`, "aclitem", false}, {oids[2], "ranged", "spans", "vector", false}}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("the columns are %v, expected %v", actual, expected)
 	}
 }

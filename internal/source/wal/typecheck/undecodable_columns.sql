@@ -12,7 +12,7 @@ WITH RECURSIVE used(table_oid, column_number, column_name, type_oid) AS (
         UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute
             WHERE t.typtype = 'c' AND attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped) part(oid))
 SELECT DISTINCT ON (table_oid) table_oid, table_oid::regclass::text AS table_name,
-    pg_catalog.quote_ident(column_name), type_oid::regtype::text AS type_name
+    pg_catalog.quote_ident(column_name), type_oid::regtype::text AS type_name, false
 FROM used, LATERAL (SELECT * FROM pg_catalog.pg_type WHERE oid = type_oid OFFSET 0) t
 WHERE t.typtype = 'b' AND NOT (t.typelem <> 0 AND t.typlen = -1) AND t.oid <> ALL ($2) AND NOT EXISTS (
     SELECT FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_extension e ON e.oid = d.refobjid
