@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/schema/capture"
 )
 
 func newPreflightCommand() *cobra.Command {
@@ -90,11 +92,22 @@ func printTeardownReport(output io.Writer, report setup.TeardownReport) {
 		fmt.Fprintf(output, "Dropped Slipstream's objects. The schema slipstream remains, because it holds %s.\n", strings.Join(report.KeptObjects, ", "))
 	} else if report.DroppedPublications {
 		fmt.Fprintln(output, "Dropped Slipstream's publications.")
-	} else if len(report.DroppedSlots) == 0 {
+	} else if len(report.DroppedSlots)+len(report.ResetIdentities)+len(report.KeptIdentities) == 0 {
 		fmt.Fprintln(output, "The database holds nothing of Slipstream's.")
+	}
+	for _, table := range report.ResetIdentities {
+		fmt.Fprintf(output, "Reset the replica identity of table %s.\n", table)
+	}
+	for _, table := range report.KeptIdentities {
+		fmt.Fprintf(output, "warning: table %s keeps REPLICA IDENTITY FULL, because one of your publications would reject its updates.\n", table)
 	}
 	if len(report.ActiveSlots) > 0 {
 		fmt.Fprintf(output, "warning: %s in use. Stop those nodes and run teardown again, or they prepare the primary anew.\n",
 			strings.Join(report.ActiveSlots, ", "))
 	}
+}
+
+func addKeylessFlag(flags *pflag.FlagSet, policy *capture.KeylessPolicy) {
+	addChoiceFlag(flags, (*string)(policy), "keyless-tables", []string{string(capture.KeylessReplicate), string(capture.KeylessRefuse)},
+		"whether tables without a usable key get REPLICA IDENTITY FULL on the primary, or cannot be read on replicas")
 }

@@ -23,6 +23,7 @@ func newRelayCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", server.DefaultListenAddress, "`address` for replicas; off loopback it needs TLS and a token")
 	flags.StringVar(&config.AdminAddress, "admin-listen", server.DefaultAdminAddress, adminListenUsage)
 	addChoiceFlag(flags, &config.Source, "source", sourceChoices, "how to read the primary's changes")
+	addKeylessFlag(flags, &config.KeylessTables)
 	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is kept for replicas that fall behind")
 	flags.StringVar(&config.Security.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for subscribers")
 	flags.StringVar(&config.Security.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")

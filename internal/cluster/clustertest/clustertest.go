@@ -46,6 +46,8 @@ type Options struct {
 	StoreMedium storefiles.Kind
 	// ReplicaArguments are appended to each replica's command line.
 	ReplicaArguments []string
+	// RefusesKeylessTables starts the relays with --keyless-tables refuse.
+	RefusesKeylessTables bool
 	// ConfigureNode may change a node's configuration before its first start.
 	ConfigureNode func(*cluster.NodeConfig)
 	// Executable defaults to the result of BuildExecutable.
@@ -122,6 +124,8 @@ func Start(t testing.TB, options Options) *Cluster {
 			config.Environment = append(config.Environment, "GORACE=atexit_sleep_ms=0")
 			if config.Role == cluster.RoleReplica {
 				config.Arguments = append(config.Arguments, options.ReplicaArguments...)
+			} else if options.RefusesKeylessTables {
+				config.Arguments = append(config.Arguments, "--keyless-tables", "refuse")
 			}
 			if options.ConfigureNode != nil {
 				options.ConfigureNode(config)

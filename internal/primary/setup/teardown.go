@@ -26,6 +26,10 @@ type TeardownReport struct {
 	ActiveSlots []string `json:"active_slots"`
 	// KeptObjects are the users' objects in the schema slipstream, which then remains.
 	KeptObjects []string `json:"kept_objects,omitempty"`
+	// ResetIdentities are the tables that have their default replica identity again.
+	ResetIdentities []string `json:"reset_identities,omitempty"`
+	// KeptIdentities are the tables that keep REPLICA IDENTITY FULL, because a publication of the user's would reject their updates.
+	KeptIdentities []string `json:"kept_identities,omitempty"`
 	// Standbys are the other hosts of the DSN.
 	Standbys []StandbyTeardown `json:"standbys,omitempty"`
 }
@@ -45,7 +49,7 @@ type slotEntry struct {
 }
 
 // Teardown removes everything that Slipstream created for the database of dsn: replication slots, also on its standbys,
-// event triggers, the publication and the schema slipstream. It needs no relay and is idempotent.
+// event triggers, the publication, the schema slipstream and the replica identities that it has set. It needs no relay and is idempotent.
 func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	report := TeardownReport{DroppedSlots: []string{}, ActiveSlots: []string{}}
 	conn, err := primary.ConnectAnyVersion(ctx, dsn)
@@ -73,31 +77,40 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 		return report, err
 	}
 
+	if err := dropObjects(ctx, conn, &report); err != nil {
+		return report, err
+	}
+	err = resetIdentities(ctx, conn, &report)
+	return report, err
+}
+
+// dropObjects drops the event triggers, the publications and the schema.
+func dropObjects(ctx context.Context, conn *pgx.Conn, report *TeardownReport) error {
 	// A publication of the same name is the user's, unless something shows that set-up has run in this database.
 	var hasSchema, hasPublications bool
-	err = conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL, "+
+	err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL, "+
 		hasAllPublicationsSQL).Scan(&hasSchema, &hasPublications)
 	if err != nil || !hasSchema && !hasPublications {
-		return report, err
+		return err
 	}
 	// A running command holds no lock on the functions that its event triggers are about to call.
 	if err := runScript(ctx, conn, wrapInTransaction(capture.DeactivateSQL())); err != nil {
-		return report, fmt.Errorf("drop the event triggers and publications: %w", err)
+		return fmt.Errorf("drop the event triggers and publications: %w", err)
 	}
 	if hasSchema {
 		if err := waitForRunningDDL(ctx, conn); err != nil {
-			return report, fmt.Errorf("dropped the slots, event triggers and publications, but not the schema slipstream: %w", err)
+			return fmt.Errorf("dropped the slots, event triggers and publications, but not the schema slipstream: %w", err)
 		}
 	}
 	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+`
 		DO $$ BEGIN DROP SCHEMA IF EXISTS slipstream; EXCEPTION WHEN dependent_objects_still_exist THEN NULL; END $$;`)); err != nil {
-		return report, fmt.Errorf("drop the schema slipstream: %w", err)
+		return fmt.Errorf("drop the schema slipstream: %w", err)
 	}
 	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM pg_depend d
 		WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('slipstream')
 		  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (d.classid, d.objid, 'e')) ORDER BY 1)`).Scan(&report.KeptObjects)
 	report.DroppedSchema, report.DroppedPublications = hasSchema && len(report.KeptObjects) == 0, true
-	return report, err
+	return err
 }
 
 // dropStandbySlots drops the relays' slots that the primary lacks from each standby of dsn. PostgreSQL drops those that it synchronizes.

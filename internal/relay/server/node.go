@@ -22,6 +22,7 @@ import (
 	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
+	"slipstream/internal/schema/capture"
 )
 
 // The values of Config.Source.
@@ -49,6 +50,8 @@ type Config struct {
 	// Source is SourceAuto (or empty), SourceWAL or SourcePgoutput. SourceAuto chooses on the first
 	// start and keeps its choice. Naming the other source later starts a new slot and a new log.
 	Source string
+	// KeylessTables defaults to capture.KeylessReplicate.
+	KeylessTables capture.KeylessPolicy
 	// RetentionBytes bounds the log on disk. Zero means changelog.DefaultRetentionBytes.
 	RetentionBytes int64
 	Security       relay.Security

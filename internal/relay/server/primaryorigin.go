@@ -62,6 +62,8 @@ type primaryOrigin struct {
 	sourceStart atomic.Pointer[change.Position]
 
 	watermarkFileMutex sync.Mutex
+	// replicaIdentities belongs to prepare, and then to pollPrimary.
+	replicaIdentities *setup.IdentityUpdater
 
 	mutex                             sync.Mutex
 	identity                          identity
@@ -83,11 +85,12 @@ func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 		return nil, err
 	}
 	stored, err := readIdentity(directory, config.Logger)
+	identities := &setup.IdentityUpdater{Policy: cmp.Or(config.KeylessTables, capture.KeylessReplicate)}
 	capture := &captureMonitor{primaryDSN: config.PrimaryDSN, logger: config.Logger}
 	watermark := datadir.ReadHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
 	return &primaryOrigin{
 		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
-		identity: stored, watermark: watermark,
+		identity: stored, watermark: watermark, replicaIdentities: identities,
 	}, err
 }
 
@@ -118,6 +121,9 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 		return err
 	}
 	o.isChecked = true
+	if err := o.replicaIdentities.UpdateAll(ctx, o.config.PrimaryDSN); err != nil { // The first seeds then have these tables.
+		o.config.Logger.Warn("cannot prepare a table without a key for replication", "error", err)
+	}
 	name, reason, err := chooseSource(ctx, o.config.Source, o.config.PrimaryDSN)
 	if err != nil {
 		return err
@@ -377,7 +383,8 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 				}
 			}
 			return errors.Join(settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
-				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
+				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn),
+				o.replicaIdentities.Update(ctx, conn, pollInterval))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
 			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, deferred tables and slot retention", err)

@@ -16,12 +16,15 @@ var sqlFiles embed.FS
 
 func readSQL(names ...string) string {
 	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
+	eligibility := script.Read(sqlFiles, "eligibility")
+	expanded := strings.NewReplacer("/* eligibility query */", eligibility,
+		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
-	).Replace(strings.ReplaceAll(script.Read(sqlFiles, names...), "/* eligibility query */", script.Read(sqlFiles, "eligibility")))
+	).Replace(expandIdentity(expanded, eligibility))
 }
 
 // primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
@@ -31,7 +34,7 @@ var primaryScripts = []string{
 	"expression_trees", "library_digests", "extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
 	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
 	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
-	"primary_unreported", "primary_trigger",
+	"primary_unreported", "primary_identity", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe", "primary_activate",
 }
 
@@ -79,14 +82,11 @@ const (
 
 // ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
 func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
-	rows, _ := primary.Query(ctx, `
-		SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname NOT IN ('slipstream', 'information_schema')`) // CollectRows returns the error.
-	oids, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	oids, err := listUserRelations(ctx, primary)
 	if err != nil {
-		return nil, fmt.Errorf("list the primary's tables: %w", err)
+		return nil, err
 	}
-	rows, _ = primary.Query(ctx, `
+	rows, _ := primary.Query(ctx, `
 		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason, cause
 		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[IneligibleTable])
@@ -94,4 +94,15 @@ func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleT
 		return nil, fmt.Errorf("check which tables can be replicated: %w", err)
 	}
 	return tables, nil
+}
+
+func listUserRelations(ctx context.Context, primary *pgx.Conn) ([]uint32, error) {
+	rows, _ := primary.Query(ctx, `
+		SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname NOT IN ('slipstream', 'information_schema')`) // CollectRows returns the error.
+	oids, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	if err != nil {
+		return nil, fmt.Errorf("list the primary's tables: %w", err)
+	}
+	return oids, nil
 }

@@ -11,8 +11,8 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
             format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)]
     WHEN bad_column.refusal IS NOT NULL THEN bad_column.refusal
     WHEN c.relkind = 'm' THEN NULL
-    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail, and pg_upgrade keeps the publication.
-    WHEN c.relreplident = 'f' AND EXISTS (
+    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail.
+    WHEN c.relreplident = 'f' AND current_setting('server_version_num')::integer >= 180000 AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
         THEN ARRAY['generated_identity', 'it has generated columns under REPLICA IDENTITY FULL']
     WHEN c.relreplident = 'f' THEN NULL

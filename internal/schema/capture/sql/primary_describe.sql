@@ -257,7 +257,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry('set', 'comment', objoid, objsubid, objoid, jsonb_build_object('text',
         CASE WHEN slipstream.is_oversized(description, NULL) THEN 'This comment is not replicated: it exceeds 32 MiB.' ELSE description END))
-    FROM pg_description WHERE objoid = ANY (oids) AND classoid = 'pg_class'::regclass
+    FROM pg_description WHERE objoid = ANY (oids) AND classoid = 'pg_class'::regclass AND NOT (/* is identity marker */)
       AND (only_attnum IS NULL OR objsubid = only_attnum AND slipstream.is_own(xmin))
 $$;
 

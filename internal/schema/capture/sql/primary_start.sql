@@ -105,6 +105,11 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     PERFORM slipstream.log_command_start();
+    IF pg_catalog.current_setting('slipstream.identity_command', true) OPERATOR(pg_catalog.<>) '' THEN
+        IF slipstream.is_identity_command() THEN
+            RETURN;
+        END IF;
+    END IF;
     IF tg_tag OPERATOR(pg_catalog.=) 'DROP INDEX' THEN
         PERFORM slipstream.prepare_index_drop();
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN

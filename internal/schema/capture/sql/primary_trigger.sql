@@ -77,9 +77,17 @@ BEGIN
     IF current_setting('slipstream.is_scan', true) = 'on' AND session_user = current_user THEN
         RETURN; -- A scan rolls back its temporary objects.
     END IF;
+    IF current_setting('slipstream.identity_command', true) <> '' THEN
+        IF slipstream.is_identity_command() THEN
+            RETURN; -- The outer command's description follows.
+        END IF;
+    END IF;
     IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
         BEGIN
             PERFORM slipstream.guard_installation(tg_event, tg_tag);
+            IF tg_event = 'ddl_command_end' AND tg_tag IN ('CREATE PUBLICATION', 'ALTER PUBLICATION') THEN
+                PERFORM slipstream.revisit_published_tables();
+            END IF;
         EXCEPTION WHEN OTHERS THEN
             PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, pg_current_snapshot(), '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
         END;
@@ -102,6 +110,9 @@ BEGIN
         IF (relations <> '{}' OR entries <> '{}' AND tg_event = 'ddl_command_end') AND tg_tag !~ 'EXTENSION|GRANT|REVOKE' THEN
             PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT jsonb_array_elements(
                 slipstream.read_catalogs(format('slipstream.inspect_unreported_relations(%L, %L, %L)', tg_event, tg_tag, relations)))));
+        END IF;
+        IF cardinality(relations) > 0 THEN
+            PERFORM slipstream.update_replica_identities(tg_tag, relations);
         END IF;
         IF cardinality(relations || types) > 0 THEN
             SELECT * INTO inspected FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_relations(%L, %L)', relations, types)))
