@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/relay/server"
 	"slipstream/internal/schema/capture"
 )
 
@@ -16,21 +17,25 @@ func newPreflightCommand() *cobra.Command {
 	command := newOperatorCommand(&cobra.Command{
 		Use: "preflight --primary DSN", Args: cobra.NoArgs,
 		Short: "Check a primary, and name each problem with its fix",
-		Long:  "Checks a primary without changing it. The exit status is 1 if a problem would keep a relay from starting.",
+		Long: "Checks a primary without changing it. Names the source that relays will use, and each table that they will alter or that " +
+			"replicas will refuse. The exit status is 1 if a problem would keep a relay from starting.",
 	})
 	dsnFlags := addPrimaryFlags(command.Flags())
 	printsSQL := command.Flags().Bool("sql", false, "print the SQL that a relay runs on its first start, without connecting")
 	markCommandLineOnly(command.Flags(), "sql")
+	var config server.Config
+	addChoiceFlag(command.Flags(), &config.Source, "source", sourceChoices, "the relays' --source")
+	addKeylessFlag(command.Flags(), &config.KeylessTables)
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if *printsSQL {
 			return printResult(command, map[string]string{"sql": setup.SetupSQL()}, func(output io.Writer) { fmt.Fprintln(output, setup.SetupSQL()) })
 		}
-		dsn, err := dsnFlags.readDSN()
-		if err != nil {
+		var err error
+		if config.PrimaryDSN, err = dsnFlags.readDSN(); err != nil {
 			return err
 		}
-		report, err := setup.Preflight(command.Context(), dsn)
+		report, err := server.Preflight(command.Context(), config)
 		if err != nil {
 			return err
 		}
@@ -46,7 +51,20 @@ func printPreflightReport(output io.Writer, report setup.Report) {
 	for _, problem := range report.Problems {
 		fmt.Fprintf(output, "%s: %s\n  fix: %s\n", problem.Severity, problem.Message, problem.Fix)
 	}
+	for _, table := range report.AlteredTables {
+		fmt.Fprintf(output, "change: %s will get %s: %s\n", table.Name, table.Clause, table.Reason)
+	}
+	if len(report.ComputedTables) > 0 {
+		fmt.Fprintf(output, "note: a replica computes stored generated columns itself, and refuses a table if its values can differ: %s\n",
+			strings.Join(report.ComputedTables, ", "))
+	}
+	if source := report.Source; source != nil {
+		fmt.Fprintf(output, "source: %s (%s)\n  measured load: %s\n", source.Name, source.Reason, source.Capacity)
+	}
 	verdict := "is ready for Slipstream"
+	if alteredCount, refusedCount := len(report.AlteredTables), len(report.RefusedTables); alteredCount+refusedCount > 0 {
+		verdict += fmt.Sprintf(" (tables to be altered: %d, refused: %d)", alteredCount, refusedCount)
+	}
 	if report.Err() != nil {
 		verdict = "is not ready: fix the errors above"
 	}

@@ -2,7 +2,6 @@ package setup
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -121,7 +120,7 @@ func checkCatalog(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		rows, _ := conn.Query(ctx, check.sql)
 		var message, fix string
 		_, err := pgx.ForEachRow(rows, []any{&message, &fix}, func() error {
-			report.addProblem(check.severity, fix, "%s", message)
+			report.AddProblem(check.severity, fix, "%s", message)
 			return nil
 		})
 		if err != nil {
@@ -129,23 +128,4 @@ func checkCatalog(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		}
 	}
 	return nil
-}
-
-func checkTables(ctx context.Context, conn *pgx.Conn, report *Report) error {
-	tables, err := capture.ListIneligibleTables(ctx, conn)
-	for _, table := range tables {
-		fix := "Change the table, or read it from the primary."
-		switch table.Cause {
-		case capture.CauseOwner:
-			continue // catalogChecks reports each owner once.
-		case capture.CauseUnlogged:
-			fix = fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
-		case capture.CauseGeneratedIdentity:
-			fix = "Give the table a primary key without generated columns, and REPLICA IDENTITY DEFAULT."
-		case capture.CauseNoKey, capture.CauseUnusableKey, capture.CauseImplicitCast:
-			fix = fmt.Sprintf("Use an ordinary primary key as the replica identity, or: ALTER TABLE %s REPLICA IDENTITY FULL;", table.Name)
-		}
-		report.addProblem(SeverityWarning, fix, "%s is not replicated, so reading it on a replica is an error: %s", table.Name, table.Reason)
-	}
-	return err
 }

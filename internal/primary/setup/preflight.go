@@ -11,12 +11,13 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/slot"
+	"slipstream/internal/schema/capture"
 )
 
 // Preflight inspects the primary without changing it and reports every problem with its fix.
 // The error is non-nil only if the inspection itself failed.
-func Preflight(ctx context.Context, dsn string) (Report, error) {
-	report := Report{Problems: []Problem{}}
+func Preflight(ctx context.Context, dsn string, policy capture.KeylessPolicy) (Report, error) {
+	report := Report{Problems: []Problem{}, AlteredTables: []TableChange{}, RefusedTables: []RefusedTable{}}
 	conn, err := primary.ConnectAnyVersion(ctx, dsn)
 	if err != nil {
 		return report, err
@@ -30,14 +31,17 @@ func Preflight(ctx context.Context, dsn string) (Report, error) {
 		return report, fmt.Errorf("read the primary's version: %w", err)
 	}
 	if !postgres.IsSupported(majorVersion) {
-		report.addProblem(SeverityError, fmt.Sprintf("Use PostgreSQL %d to %d.", postgres.MinimumMajorVersion, postgres.MaximumMajorVersion),
+		report.AddProblem(SeverityError, fmt.Sprintf("Use PostgreSQL %d to %d.", postgres.MinimumMajorVersion, postgres.MaximumMajorVersion),
 			"PostgreSQL %s is not supported", report.ServerVersion)
 		return report, nil
 	}
-	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots, checkReplicationAccess, checkStandbys, checkCatalog, checkTables} {
+	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots, checkReplicationAccess, checkStandbys, checkCatalog} {
 		if err := check(ctx, conn, &report); err != nil {
 			return report, fmt.Errorf("inspect the primary: %w", err)
 		}
+	}
+	if err := checkTables(ctx, conn, &report, policy); err != nil {
+		return report, fmt.Errorf("inspect the primary's tables: %w", err)
 	}
 	return report, nil
 }
@@ -52,20 +56,20 @@ func checkSettings(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		return err
 	}
 	if walLevel != "logical" {
-		report.addProblem(SeverityError, "ALTER SYSTEM SET wal_level = logical; then restart the primary.",
+		report.AddProblem(SeverityError, "ALTER SYSTEM SET wal_level = logical; then restart the primary.",
 			"wal_level is %s, but replication needs logical", walLevel)
 	}
 	if keepSize == "-1" {
-		report.addProblem(SeverityError,
+		report.AddProblem(SeverityError,
 			"ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; SELECT pg_reload_conf(); choose a size that the WAL volume can spare.",
 			"max_slot_wal_keep_size is -1 (unlimited), so the slot of a dead relay would fill the primary's disk")
 	}
 	if primary.SelectsRelay(standbyNames) {
-		report.addProblem(SeverityError, primary.SynchronousStandbyFix,
+		report.AddProblem(SeverityError, primary.SynchronousStandbyFix,
 			"synchronous_standby_names is %q, so commits would wait for a relay", standbyNames)
 	}
 	if fsync != "on" {
-		report.addProblem(SeverityWarning, "ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();",
+		report.AddProblem(SeverityWarning, "ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();",
 			"fsync is off, so after a power loss replicas can hold commits that the primary lost")
 	}
 	return nil
@@ -83,7 +87,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 			return err
 		}
 		if limit-usedCount < requiredCount {
-			report.addProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET %s = %d; then restart the primary.", resource.setting, usedCount+10),
+			report.AddProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET %s = %d; then restart the primary.", resource.setting, usedCount+10),
 				"%s is %d and other clients use %d, but a relay and a seeding replica need %d", resource.setting, limit, usedCount, requiredCount)
 		}
 	}
@@ -95,7 +99,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		return err
 	}
 	if usedCount >= limit && report.Err() == nil {
-		report.addProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %d; then restart the primary.", usedCount+10),
+		report.AddProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %d; then restart the primary.", usedCount+10),
 			"max_replication_slots is %d and all are in use, so none is left for a further relay or a seeding replica", limit)
 	}
 
@@ -104,7 +108,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, slot.Prefix)
 	var name, retainedSize string
 	_, err := pgx.ForEachRow(rows, []any{&name, &retainedSize}, func() error {
-		report.addProblem(SeverityWarning, fmt.Sprintf("Start its relay. If that relay is gone for good: SELECT pg_drop_replication_slot('%s');", name),
+		report.AddProblem(SeverityWarning, fmt.Sprintf("Start its relay. If that relay is gone for good: SELECT pg_drop_replication_slot('%s');", name),
 			"replication slot %s is inactive and retains %s of WAL", name, retainedSize)
 		return nil
 	})
@@ -125,12 +129,12 @@ func checkReplicationAccess(ctx context.Context, conn *pgx.Conn, report *Report)
 		case !primary.HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege, pgerrcode.TooManyConnections) && logical:
 			return err
 		case logical:
-			report.addProblem(SeverityError,
+			report.AddProblem(SeverityError,
 				fmt.Sprintf("ALTER ROLE %s REPLICATION; (GRANT rds_replication on Amazon RDS), and leave a walsender free under max_wal_senders.", role),
 				"a logical replication connection is refused: %v", err)
 			return nil
 		default:
-			report.addProblem(SeverityWarning, fmt.Sprintf("Add a line for the database \"replication\" and the role %s to pg_hba.conf.", role),
+			report.AddProblem(SeverityWarning, fmt.Sprintf("Add a line for the database \"replication\" and the role %s to pg_hba.conf.", role),
 				"a physical replication connection is refused, so relays can use only the slower pgoutput source: %v", err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
 
@@ -21,7 +22,7 @@ func TestPreflightNeedsNoTableLock(t *testing.T) {
 	pgtest.Exec(t, conn, "BEGIN; LOCK item")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := Preflight(ctx, server.TCPDSN())
+	_, err := Preflight(ctx, server.TCPDSN(), capture.KeylessReplicate)
 	testsupport.RequireNoError(t, err)
 }
 
@@ -39,7 +40,7 @@ func TestPreflightCountsTheSlotsOfRunningRelays(t *testing.T) {
 	pgtest.WaitUntil(t, "both slots are active", func() bool {
 		return pgtest.QueryValue[bool](t, conn, "SELECT bool_and(active) FROM pg_replication_slots")
 	})
-	report, err := Preflight(t.Context(), server.TCPDSN())
+	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessReplicate)
 	if err != nil || report.Err() == nil || !strings.Contains(report.Err().Error(), "all are in use") {
 		t.Errorf("Preflight returned %+v, %v; expected a lack of slots", report, err)
 	}
@@ -47,7 +48,7 @@ func TestPreflightCountsTheSlotsOfRunningRelays(t *testing.T) {
 
 func runPreflight(t *testing.T, dsn string) Report {
 	t.Helper()
-	report, err := Preflight(t.Context(), dsn)
+	report, err := Preflight(t.Context(), dsn, capture.KeylessReplicate)
 	testsupport.RequireNoError(t, err)
 	return report
 }
@@ -91,8 +92,11 @@ func TestPreflightReportsCatalog(t *testing.T) {
 		ALTER TABLE secured OWNER TO ordinary, FORCE ROW LEVEL SECURITY`)
 	report := runPreflight(t, server.TCPDSN())
 	testsupport.RequireNoError(t, report.Err())
-	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred",
-		"ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES", "slipstream_00000000dead")
+	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES",
+		"slipstream_00000000dead")
+	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessRefuse)
+	testsupport.RequireNoError(t, err)
+	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred")
 
 	assertProblems(t, runPreflight(t, server.TCPDSN()+"&user=ordinary"), SeverityError,
 		"SUPERUSER", "REPLICATION", "GRANT CREATE ON DATABASE", "GRANT app TO ordinary", "BYPASSRLS")

@@ -57,7 +57,7 @@ func checkStandbys(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		reportStandbySettings(standby, usesPgoutput, report)
 	}
 	for _, sender := range findUnlistedSenders(senders, standbys) {
-		report.addProblem(SeverityWarning, "If it can become the primary, list it in the DSN of every relay and replica, as in host=db1,db2.",
+		report.AddProblem(SeverityWarning, "If it can become the primary, list it in the DSN of every relay and replica, as in host=db1,db2.",
 			"standby %q at %s is not a reachable host of the DSN, so relays keep no slot on it, and its promotion can make replicas seed again", sender.Name, sender.IPAddress)
 	}
 	return nil
@@ -98,7 +98,7 @@ func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedH
 
 func reportStandbySettings(standby listedHost, usesPgoutput bool, report *Report) {
 	warn := func(fix, problem string) {
-		report.addProblem(SeverityWarning, fix, "host %s of the DSN: %s", standby.Address, problem)
+		report.AddProblem(SeverityWarning, fix, "host %s of the DSN: %s", standby.Address, problem)
 	}
 	if standby.err != nil {
 		warn("Make it a standby that accepts Slipstream's connections (hot_standby, pg_hba.conf), or remove it from the DSN.", "relays keep no slot on it: "+standby.err.Error())

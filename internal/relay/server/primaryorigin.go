@@ -132,7 +132,7 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 }
 
 func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
-	report, err := setup.Preflight(ctx, o.config.PrimaryDSN)
+	report, err := setup.Preflight(ctx, o.config.PrimaryDSN, o.replicaIdentities.Policy)
 	if err != nil {
 		return fmt.Errorf("check the primary: %w", err)
 	}
@@ -140,6 +140,9 @@ func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
 		if problem.Severity == setup.SeverityWarning {
 			o.config.Logger.Warn("preflight", "problem", problem.Message, "fix", problem.Fix)
 		}
+	}
+	for _, table := range report.AlteredTables {
+		o.config.Logger.Info("a table of the primary will be altered", "table", table.Name, "clause", table.Clause, "reason", table.Reason)
 	}
 	return report.Err()
 }

@@ -80,7 +80,7 @@ type IdentityChoice struct {
 	Name string
 	// IsFull says whether Slipstream has set FULL, and NeedsFull whether the table should have it.
 	IsFull, NeedsFull bool
-	// Reason says why the table cannot be replicated under the default identity.
+	// Reason says why the table cannot be replicated under the default identity, without the remedy.
 	Reason string
 }
 
@@ -92,7 +92,7 @@ func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessP
 	}
 	choices, err := pgclient.QueryRows(ctx, primary, pgx.RowToStructByPos[IdentityChoice], `
 		SELECT oid, (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, present = 'f', expected = 'f',
-			coalesce(reason, '') FROM (`+readSQL("replica_identity")+`) i WHERE 'f' IN (present, expected) ORDER BY 2`,
+			coalesce(split_part(reason, ';', 1), '') FROM (`+readSQL("replica_identity")+`) i WHERE 'f' IN (present, expected) ORDER BY 2`,
 		oids, policy == KeylessReplicate)
 	if err != nil {
 		return nil, fmt.Errorf("check the tables' replica identities: %w", err)
