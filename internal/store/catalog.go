@@ -30,10 +30,9 @@ type tableDefinition struct {
 	columns  []column
 	key      []int // indexes into columns
 	// hashedColumns are the indexes of those that the row index of a keyless table has.
-	hashedColumns []int
-	// hasLegacyRowHash is rowIndexDescription.HasLegacyHash of that index.
-	hasLegacyRowHash bool
-	isShadow         bool
+	hashedColumns  []int
+	rowIndexFormat rowIndexFormat
+	isShadow       bool
 	// rowCheck is nil if no row needs one.
 	rowCheck *rowCheck
 	// copyStatement is nil if a column travels as text.

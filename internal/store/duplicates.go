@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -12,27 +13,30 @@ import (
 
 // A search among identical keyless rows passes all that its transaction has deleted. So once those are many,
 // one search lists the addresses for several deletes. An address is only a hint: the delete compares its row.
+// The time is then linear in the deleted rows, and so is the memory, at a few bytes for each.
 const (
-	minDeletedDuplicates = 256
+	// One in duplicateSamplingInterval deleted rows starts the tracking of its value, so about that many precede it.
+	duplicateSamplingInterval = 32
 	// A search lists one more address for each duplicateLookaheadDivisor rows that it passes.
 	duplicateLookaheadDivisor = 2
-	// These bound a session's memory.
-	maxDuplicateGroups    = 1 << 14
-	maxDuplicateAddresses = 1 << 21
 )
+
+// isUnlockedSQL holds unless a running transaction has deleted the candidate. A rollback leaves its xmax set.
+const isUnlockedSQL = `CASE WHEN candidate.xmax = '0' THEN true ELSE (
+	SELECT pg_xact_status((base + ((candidate.xmax::text::int8 - base + 2147483648) & 4294967295) - 2147483648)::text::xid8) = 'aborted'
+	FROM (SELECT (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8)) AS latest(base)) END`
 
 // duplicateGroup is what a transaction knows about the identical rows of one value.
 type duplicateGroup struct {
+	// deletedCount counts from the start of the tracking.
 	deletedCount int
 	addresses    []uint64
-	// isExhausted is set once a search has found fewer unlocked rows than it asked for.
-	isExhausted bool
 }
 
 // findDuplicateGroup returns nil for a row that is not tracked.
 func (s *session) findDuplicateGroup(operation *rowset.Operation, row rowset.Row) *duplicateGroup {
 	hash := xxh3.HashSeed(row.Values, uint64(operation.Table.ID))
-	if s.duplicateGroups[hash] == nil && row.Count > 1 && len(s.duplicateGroups) < maxDuplicateGroups {
+	if s.duplicateGroups[hash] == nil && rand.IntN(duplicateSamplingInterval) < row.Count {
 		if s.duplicateGroups == nil {
 			s.duplicateGroups = map[uint64]*duplicateGroup{}
 		}
@@ -90,8 +94,8 @@ func (s *session) listDuplicateAddresses(operation *rowset.Operation) ([]*duplic
 	var searched []*duplicateGroup
 	for index, row := range operation.Rows {
 		group := s.findDuplicateGroup(operation, row)
-		if groups[index] = group; group != nil && group.deletedCount >= minDeletedDuplicates && len(group.addresses) < row.Count && !group.isExhausted {
-			row.Count += min(group.deletedCount/duplicateLookaheadDivisor, maxDuplicateAddresses/len(s.duplicateGroups))
+		if groups[index] = group; group != nil && group.deletedCount > 0 && len(group.addresses) < row.Count {
+			row.Count += (duplicateSamplingInterval + group.deletedCount) / duplicateLookaheadDivisor
 			search.Rows, searched, group.addresses = append(search.Rows, row), append(searched, group), nil
 		}
 	}
@@ -102,18 +106,14 @@ func (s *session) listDuplicateAddresses(operation *rowset.Operation) ([]*duplic
 		group := searched[binary.BigEndian.Uint64(values[0])]
 		group.addresses = append(group.addresses, decodeAddress(values[1]))
 	}
-	err := s.pipeline.runStatements()
-	for index, group := range searched {
-		group.isExhausted = len(group.addresses) < search.Rows[index].Count
-	}
-	return groups, err
+	return groups, s.pipeline.runStatements()
 }
 
 // buildDuplicateStatement builds the statement of a keyless table for listDuplicates or byAddress.
 func (d *tableDefinition) buildDuplicateStatement(built *rowStatement, lookup lookupMethod) {
 	values, columns := d.addCollatedColumns(built), d.listColumnNames("candidate.")
 	rowIndex := built.addColumn(bigintColumn, rowIndexValueIndex)
-	condition := "candidate.xmax = '0' AND " + formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values))
+	condition := isUnlockedSQL + " AND " + formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values))
 	built.description = "DELETE from " + d.name
 	if lookup == byAddress {
 		address := built.addColumn(addressColumn, addressValueIndex)
@@ -122,6 +122,6 @@ func (d *tableDefinition) buildDuplicateStatement(built *rowStatement, lookup lo
 		return
 	}
 	count := built.addColumn(bigintColumn, countValueIndex)
-	built.sql = fmt.Sprintf("SELECT %s, found.ctid FROM %s, LATERAL (SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s = %s AND %s LIMIT %s) AS found",
-		rowIndex, built.formatSource(), d.name, d.formatRowHash(columns), d.formatRowHash(values), condition, count)
+	built.sql = fmt.Sprintf("SELECT %s, found.ctid FROM %s, LATERAL (SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s AND %s LIMIT %s) AS found",
+		rowIndex, built.formatSource(), d.name, d.formatRowIndexCondition(columns, d.listRowIndexTerms(values)), condition, count)
 }

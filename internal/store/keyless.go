@@ -57,8 +57,8 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	}
 	if len(d.hashedColumns) < len(d.columns) {
 		condition = d.formatSharedScan(columns, values, built.formatSource()) + " AND " + condition
-	} else if hash := d.formatRowHash(columns); hash != "" {
-		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
+	} else {
+		condition = d.formatRowIndexCondition(columns, d.listRowIndexTerms(values)) + " AND " + condition
 	}
 	source := built.formatSource()
 	if slices.ContainsFunc(d.columns, column.canHoldArray) && !slices.ContainsFunc(d.columns, column.hasInexactText) {
@@ -92,17 +92,22 @@ func (d *tableDefinition) addCollatedColumns(built *rowStatement) []string {
 // formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different
 // rows can have one hash. The statement reads those once for all of its rows, into a map from a digest of all columns to addresses.
 func (d *tableDefinition) formatSharedScan(columns, values []string, source string) string {
-	indexCondition := "true"
-	if hash := d.formatRowHash(columns); hash != "" {
-		indexCondition = fmt.Sprintf("%s = ANY (ARRAY(SELECT %s FROM %s))", hash, d.formatRowHash(values), source)
+	terms := d.listRowIndexTerms(values)
+	names, searched := make([]string, len(terms)), "(SELECT) AS searched"
+	for index := range terms {
+		names[index] = fmt.Sprint("searched.term_", index)
+		terms[index] += fmt.Sprint(" AS term_", index)
+	}
+	if len(terms) > 0 {
+		searched = fmt.Sprintf("(SELECT DISTINCT %s FROM %s) AS searched", strings.Join(terms, ", "), source)
 	}
 	// IS TRUE makes the subquery a hash table. As a join it would be a nested loop.
 	return fmt.Sprintf(`candidate.ctid = ANY (((
 		SELECT jsonb_object_agg(digest, addresses) FROM (
 			SELECT digest, array_agg(address)::text AS addresses
-			FROM (SELECT %s AS digest, candidate.ctid AS address FROM ONLY %s AS candidate WHERE %s OFFSET 0) AS scanned
-			WHERE (digest IN (SELECT %s FROM %s)) IS TRUE GROUP BY digest) AS grouped) ->> %[4]s::text)::tid[])`,
-		d.formatRowDigest(columns), d.name, indexCondition, d.formatRowDigest(values), source)
+			FROM %s, LATERAL (SELECT %s AS digest, candidate.ctid AS address FROM ONLY %s AS candidate WHERE %s OFFSET 0) AS scanned
+			WHERE (digest IN (SELECT %s FROM %s)) IS TRUE GROUP BY digest) AS grouped) ->> %[5]s::text)::tid[])`,
+		searched, d.formatRowDigest(columns), d.name, d.formatRowIndexCondition(columns, names), d.formatRowDigest(values), source)
 }
 
 func formatImageEquality(left, right []string) string {
@@ -143,8 +148,40 @@ func (d *tableDefinition) listComparableValues(expressions []string) []string {
 	return terms
 }
 
-// formatRowHash returns the expression that a keyless table is indexed by, over one expression per column, or "" if no column is hashable.
-// The term of a type must never change, because existing indexes are recognized only by what rowIndexDescription has.
+// listRowIndexTerms returns the columns of a keyless table's index, over one expression per column. It has none if no column is hashable.
+// The terms for given types must never change, because existing indexes are recognized only by what rowIndexDescription has.
+//
+// The hash tells rows apart. A time and an integer precede it, so that an append-only table appends to its index too, as with a serial key.
+// COALESCE also keeps the planner from using one of the table's other indexes, and readers from using this one.
+func (d *tableDefinition) listRowIndexTerms(expressions []string) []string {
+	if len(d.hashedColumns) == 0 {
+		return nil
+	}
+	var timeTerms, integerTerms []string
+	for _, index := range d.hashedColumns {
+		switch d.columns[index].BaseType {
+		case pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
+			timeTerms = append(timeTerms, "COALESCE("+expressions[index]+", '-infinity')")
+		case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID:
+			integerTerms = append(integerTerms, "COALESCE("+expressions[index]+", '0')")
+		}
+	}
+	var terms []string
+	if d.rowIndexFormat == orderedRowIndex {
+		terms = slices.Concat(timeTerms[:min(len(timeTerms), 1)], integerTerms[:min(len(integerTerms), 1)])
+	}
+	return append(terms, d.formatRowHash(expressions))
+}
+
+// formatRowIndexCondition compares the index's terms of columns with searchedTerms.
+func (d *tableDefinition) formatRowIndexCondition(columns, searchedTerms []string) string {
+	conditions := []string{"true"}
+	for index, term := range d.listRowIndexTerms(columns) {
+		conditions = append(conditions, term+" = "+searchedTerms[index])
+	}
+	return strings.Join(conditions, " AND ")
+}
+
 func (d *tableDefinition) formatRowHash(expressions []string) string {
 	var terms []string
 	for _, index := range d.hashedColumns {
@@ -152,13 +189,10 @@ func (d *tableDefinition) formatRowHash(expressions []string) string {
 		// The binary format of an enum is its label, which can be renamed.
 		if hashed := d.columns[index]; !hashed.hasPlainType() && hashed.InnerKind != "e" {
 			term = "slipstream.send_record(ROW(" + term + "))"
-		} else if !d.hasLegacyRowHash {
+		} else if d.rowIndexFormat != foldedHashRowIndex {
 			term = hashed.formatHashTerm(term)
 		}
 		terms = append(terms, term)
-	}
-	if len(terms) == 0 {
-		return ""
 	}
 	return formatHash(terms)
 }

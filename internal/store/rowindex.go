@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -24,12 +25,22 @@ const (
 	filledRowIndex
 )
 
+// rowIndexFormat tells the row indexes of earlier releases apart, which stay in use. describeRowIndexSQL has these numbers.
+type rowIndexFormat int16
+
+const (
+	orderedRowIndex rowIndexFormat = iota
+	// hashOnlyRowIndex has no time or integer before its hash, although it has such a column.
+	hashOnlyRowIndex
+	// foldedHashRowIndex is hashOnlyRowIndex with a bigint column that lacks int8send.
+	foldedHashRowIndex
+)
+
 // rowIndexDescription is a row of describeRowIndexSQL.
 type rowIndexDescription struct {
 	// ColumnNames is empty if the table has no row index.
 	ColumnNames []string
-	// HasLegacyHash is set for an index of an earlier release that has a bigint column without int8send.
-	HasLegacyHash bool
+	Format      rowIndexFormat
 	// IsLarge says whether the table can be large in any transaction, as slipstream.is_large defines it. A new index of
 	// such a table can stay empty, which makes the table unreadable. It is NULL if the table does not exist.
 	IsLarge pgtype.Bool
@@ -37,11 +48,13 @@ type rowIndexDescription struct {
 
 // describeRowIndexSQL describes the row index of the table $1. It reads the table's size only with $2.
 const describeRowIndexSQL = `
-SELECT array_agg(attname::text), coalesce(bool_or((SELECT typoutput FROM pg_type WHERE oid = atttypid) = 'int8out'::regproc
-		AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0), false),
+SELECT array_agg(attname::text), coalesce(max(CASE WHEN indnatts > 1 THEN 0
+		WHEN typoutput = 'int8out'::regproc AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0 THEN 2
+		WHEN typoutput = ANY ('{int2out,int4out,int8out,date_out,timestamp_out,timestamptz_out}'::regproc[]) THEN 1 END), 0),
 	CASE WHEN $2 THEN pg_table_size($1::oid) > 1 << 20 ELSE false END
 FROM pg_index, LATERAL (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid OFFSET 0) d,
-	LATERAL (SELECT * FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0) a
+	LATERAL (SELECT * FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0) a,
+	LATERAL (SELECT typoutput FROM pg_type WHERE oid = atttypid OFFSET 0) t
 WHERE indrelid = $1 AND (SELECT relname::text FROM pg_class WHERE oid = indexrelid) = '` + schema.RowIndexPrefix + `' || $1::text`
 
 func (s *session) describeRowIndex(ctx context.Context, storeOID uint32, needsSize bool) (rowIndexDescription, error) {
@@ -70,7 +83,7 @@ func (s *session) updateRowIndex(ctx context.Context, table tablestate.Table, de
 		}
 	}
 	if indexedCount == len(existing.ColumnNames) && indexedCount == len(definition.hashedColumns) {
-		definition.hasLegacyRowHash = existing.HasLegacyHash
+		definition.rowIndexFormat = existing.Format
 		return nil
 	}
 	qualifiedName := pgx.Identifier{table.Schema, definition.formatRowIndexName()}.Sanitize()
@@ -91,11 +104,13 @@ func (s *session) createShadowRowIndex(ctx context.Context, shadow schema.Shadow
 	if err != nil {
 		return err
 	}
-	definition.hasLegacyRowHash = shadow.IsOwnTemplate && template.HasLegacyHash
+	if shadow.IsOwnTemplate {
+		definition.rowIndexFormat = template.Format
+	}
 	if !isLoad {
 		return schema.ClassifyWriteError(shadow.ID, s.updateRowIndex(ctx, shadow.Table, definition, filledRowIndex))
 	}
-	indexed := &tableDefinition{storeOID: definition.storeOID, name: definition.name, columns: definition.columns, hasLegacyRowHash: definition.hasLegacyRowHash}
+	indexed := &tableDefinition{storeOID: definition.storeOID, name: definition.name, columns: definition.columns, rowIndexFormat: definition.rowIndexFormat}
 	for index, candidate := range indexed.columns {
 		if candidate.isHashable() && slices.Contains(template.ColumnNames, candidate.Name) {
 			indexed.hashedColumns = append(indexed.hashedColumns, index)
@@ -112,5 +127,5 @@ func (d *tableDefinition) formatRowIndexName() string {
 }
 
 func (d *tableDefinition) formatRowIndexCreation() string {
-	return fmt.Sprintf("CREATE INDEX %s ON %s (%s)", d.formatRowIndexName(), d.name, d.formatRowHash(d.listColumnNames("")))
+	return fmt.Sprintf("CREATE INDEX %s ON %s (%s)", d.formatRowIndexName(), d.name, strings.Join(d.listRowIndexTerms(d.listColumnNames("")), ", "))
 }
