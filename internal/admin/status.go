@@ -166,6 +166,8 @@ type RelayStatus struct {
 	Subscribers   []SubscriberStatus `json:"subscribers"`
 	// FollowerURLs are the admin URLs of the subscribers, and of the nodes that are seeding or wait for the relay to stream.
 	FollowerURLs []string `json:"follower_urls,omitempty"`
+	// MissingFollowerURLs are those of the nodes that have left within a week, unless an operator has had them forgotten.
+	MissingFollowerURLs []string `json:"missing_follower_urls,omitempty"`
 }
 
 // StandbyStatus describes a relay's slot on a physical standby.

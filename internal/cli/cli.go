@@ -85,7 +85,8 @@ in the TOML file that --config names (data-dir = "..."). Flags take precedence, 
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddGroup(&cobra.Group{ID: nodeGroup, Title: "Nodes:"}, &cobra.Group{ID: operatorGroup, Title: "Operator commands:"})
 	root.AddCommand(newRelayCommand(), newReplicaCommand(), newRouterCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(),
-		newStatusCommand(), newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newReclaimCommand(), newImageCommand())
+		newStatusCommand(), newForgetCommand(), newVerifyCommand(), newResyncCommand(), newStalenessCommand(),
+		newReclaimCommand(), newImageCommand())
 	return root
 }
 

@@ -156,6 +156,27 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 	return result
 }
 
+// fetchKnownFleet is fetchFleet that also asks the nodes which have left a relay. They can follow another one by now.
+func fetchKnownFleet(ctx context.Context, urls []string) *fleet {
+	result := fetchFleet(ctx, urls)
+	var missingURLs []string
+	for _, relay := range result.Relays {
+		for _, url := range relay.MissingFollowerURLs {
+			missingURLs = append(missingURLs, resolveFollowerURL(url, relay.AdminURL))
+		}
+	}
+	if foundURLs := result.listURLs(); slices.ContainsFunc(missingURLs, func(url string) bool { return !slices.Contains(foundURLs, url) }) {
+		result = fetchFleet(ctx, slices.Concat(urls, missingURLs))
+	}
+	for index, node := range result.Unreachable {
+		if slices.Contains(missingURLs, node.AdminURL) {
+			result.Unreachable[index].Reason = "it has left its relay, and is missing: " + node.Reason
+			result.Unreachable[index].NextAction = "start it, or if it was removed on purpose, run 'slipstream forget " + node.AdminURL + "'"
+		}
+	}
+	return result
+}
+
 // isReplicaHealthy accepts tables that are not replicated, which is a lasting state by configuration or by design.
 func isReplicaHealthy(status admin.ReplicaStatus) bool {
 	return status.State == admin.ReplicaServing && status.StoreMedium.Error == "" &&

@@ -46,7 +46,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		ctx := command.Context()
 		for {
-			fleet := fetchFleet(ctx, urls)
+			fleet := fetchKnownFleet(ctx, urls)
 			if ctx.Err() != nil && *isWatching {
 				return nil
 			}

@@ -1,4 +1,4 @@
-// Package operator defines the admin endpoints through which an operator acts on a replica: their
+// Package operator defines the admin endpoints through which an operator acts on a node: their
 // paths, their JSON bodies and who may call them.
 package operator
 
@@ -21,7 +21,15 @@ const (
 	VerifyPath    = "/verify"
 	ResyncPath    = "/resync"
 	StalenessPath = "/default-staleness"
+	// ForgetPath is a relay's. The others are a replica's.
+	ForgetPath = "/forget"
 )
+
+// Followers is the body and the answer of ForgetPath.
+type Followers struct {
+	// AdminURLs are elements of admin.RelayStatus.MissingFollowerURLs.
+	AdminURLs []string `json:"admin_urls"`
+}
 
 // TablesRequest is the body for VerifyPath and ResyncPath.
 type TablesRequest struct {
@@ -87,7 +95,7 @@ func authorize(request *http.Request, token string) error {
 	// A reverse proxy on this machine connects from loopback on behalf of anyone.
 	isForwarded := request.Header.Get("X-Forwarded-For") != "" || request.Header.Get("Forwarded") != ""
 	if !isLoopback(request.RemoteAddr) || isForwarded {
-		return errors.New("this endpoint serves only its own machine, unless the replica is started with --admin-token-file")
+		return errors.New("this endpoint serves only its own machine, unless it is that of a replica with --admin-token-file")
 	}
 	return nil
 }

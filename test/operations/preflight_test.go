@@ -42,13 +42,17 @@ func TestPreflightPredictsWhatIsAlteredAndRefused(t *testing.T) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, PrimaryDSN: server.TCPDSN(), AllowsRepairs: true})
 		pgtest.Exec(t, conn, "INSERT INTO document VALUES (1, '<a/>')")
 		c.WaitUntilCaughtUp(t)
+		reader, tables := c.ConnectReplica(t, 0), pgtest.QueryValue[[]string](t, conn, `SELECT ARRAY(SELECT format('public.%I', relname)
+			FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'm'))`)
 		pgtest.WaitUntil(t, "the tables that preflight has listed are altered", func() bool {
 			return slices.Equal(slices.Sorted(slices.Values(pgtest.QueryValue[[]string](t, conn, fullTablesSQL))), slices.Sorted(slices.Values(altered)))
 		})
 		pgtest.WaitUntil(t, "the tables that preflight has listed are refused", func() bool {
 			var actual []string
-			for _, table := range c.GetReplicaStatus(t, 0).UnavailableTables {
-				actual = append(actual, table.Name)
+			for _, table := range tables {
+				if _, err := reader.Exec(t.Context(), "TABLE "+table); pgtest.GetSQLState(err) == "55000" {
+					actual = append(actual, table)
+				}
 			}
 			return slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(refused)))
 		})

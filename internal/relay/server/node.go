@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync"
 
@@ -21,6 +22,7 @@ import (
 	"slipstream/internal/changelog"
 	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
+	"slipstream/internal/operator"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema/capture"
 )
@@ -116,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.Close()
 	n.restoreFormat = directory.RestoreFormat
 	defer directory.KeepFormat()()
+	n.server.known.load(filepath.Join(directory.Path, knownFollowersFileName))
 	if len(config.Upstreams) > 0 {
 		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
 		n.origin = n.server.upstream
@@ -141,6 +144,9 @@ func newNode(config Config) (*node, error) {
 		GetStatus:  func() any { return n.getStatus() },
 		CheckReady: n.checkReady,
 		Registry:   n.newRegistry(),
+		Handlers: map[string]http.Handler{
+			"POST " + operator.ForgetPath: operator.NewHandler(func() string { return "" }, n.server.known.forget),
+		},
 	})
 	if err != nil {
 		listener.Close()

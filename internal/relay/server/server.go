@@ -40,6 +40,7 @@ type server struct {
 	upstream  *upstreamOrigin
 	failures  errorlog.Limiter
 	followers followerSet
+	known     knownFollowers
 
 	mutex       sync.Mutex
 	subscribers map[*session]struct{}
@@ -91,7 +92,9 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	client := &session{conn: conn, socket: socket, hello: hello, reportTime: time.Now()}
 	defer client.release()
 	removeFollower := s.followers.addConnection(client.getStatus().AdminURL)
+	s.known.add(client.getStatus().AdminURL)
 	defer func() {
+		s.known.add(client.getStatus().AdminURL)
 		_, feedErr := s.getFeed()
 		removeFollower(feedErr != nil)
 	}()

@@ -48,6 +48,7 @@ func (n *node) getStatus() admin.RelayStatus {
 		LogRestarts: n.counters.logRestarts.Load(), Subscribers: n.server.listSubscribers(relay.SubscriberSilenceTimeout),
 		FollowerURLs: n.server.followers.listURLs(),
 	}
+	status.MissingFollowerURLs = n.server.known.listMissing(status.FollowerURLs)
 	n.origin.describe(&status)
 	n.mutex.Lock()
 	f, phase, failure := n.feed, n.phase, n.failure
