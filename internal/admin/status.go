@@ -94,6 +94,8 @@ type TableStatus struct {
 	Name   string `json:"name"`
 	State  string `json:"state"`
 	Reason string `json:"reason"`
+	// IsUnexpected is set for a table that is not replicated although nobody has chosen that.
+	IsUnexpected bool `json:"unexpected,omitempty"`
 }
 
 // SeedProgress describes a running seed.

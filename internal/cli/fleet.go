@@ -177,10 +177,12 @@ func fetchKnownFleet(ctx context.Context, urls []string) *fleet {
 	return result
 }
 
-// isReplicaHealthy accepts tables that are not replicated, which is a lasting state by configuration or by design.
+// isReplicaHealthy accepts the tables that are not replicated by configuration or by design.
 func isReplicaHealthy(status admin.ReplicaStatus) bool {
 	return status.State == admin.ReplicaServing && status.StoreMedium.Error == "" &&
-		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool { return table.State == string(tablestate.Copying) })
+		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool {
+			return table.IsUnexpected || table.State == string(tablestate.Copying)
+		})
 }
 
 func (f *fleet) addNode(url string, document json.RawMessage, visit func(url string)) error {

@@ -185,9 +185,22 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 			stream.TransactionID, stream.AppliedChanges, stream.ReceivedChanges, stream.WorkerCount, formatBytes(stream.RetainedBytes))
 	})
 	notes = appendItemNotes(notes, status.SchemaProblems, func(problem string) string { return problem })
-	return appendItemNotes(notes, status.UnavailableTables, func(table admin.TableStatus) string {
+	formatTable := func(table admin.TableStatus) string {
 		return fmt.Sprintf("table %s is %s: %s", table.Name, table.State, table.Reason)
-	})
+	}
+	var unexpected, others []admin.TableStatus
+	for _, table := range status.UnavailableTables {
+		if table.IsUnexpected {
+			unexpected = append(unexpected, table)
+		} else {
+			others = append(others, table)
+		}
+	}
+	if len(unexpected) > 0 {
+		notes = appendItemNotes(notes, unexpected, func(table admin.TableStatus) string { return "warning: " + formatTable(table) })
+		notes = append(notes, "next action: remove the cause, or accept it with the replica's --exclude-table")
+	}
+	return appendItemNotes(notes, others, formatTable)
 }
 
 func listRouterNotes(status admin.RouterStatus) []string {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -306,9 +307,15 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	if err != nil {
 		return err
 	}
+	unexpectedIDs, err := tablestate.ListUnexpectedRefusals(ctx, conn)
+	if err != nil {
+		return err
+	}
 	var unavailable []admin.TableStatus
 	for _, table := range tables {
-		unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
+		_, isUnexpected := slices.BinarySearch(unexpectedIDs, table.ID)
+		unavailable = append(unavailable,
+			admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason, IsUnexpected: isUnexpected})
 	}
 	problems, err := tablestate.ListProblems(ctx, conn)
 	if err != nil {

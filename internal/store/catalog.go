@@ -203,7 +203,13 @@ func (s *session) defineTables(ctx context.Context, tables []tablestate.Table, r
 		if err != nil {
 			return err
 		}
-		catalog[table.ID] = definition.newTable(table.ID)
+		defined := definition.newTable(table.ID)
+		if len(columns[table.StoreOID]) > len(table.Columns) {
+			if defined.Projection, err = tablestate.LoadProjection(ctx, s.conn, table); err != nil {
+				return err
+			}
+		}
+		catalog[table.ID] = defined
 	}
 	return nil
 }

@@ -105,6 +105,11 @@ func (c *comparison) run(ctx context.Context, table tablestate.Table) (result Ta
 			return TableResult{Outcome: OutcomeDifferent, Reason: "the columns differ"}, nil
 		}
 	}
+	if len(c.tables[replicaSide].GeneratedColumns) > 0 {
+		if err := c.removeGeneratedValues(ctx, table); err != nil {
+			return result, err
+		}
+	}
 	heapBytes := max(c.tables[primarySide].Statistics.HeapBytes, c.tables[replicaSide].Statistics.HeapBytes)
 	// The primary's rows add to a bucket and the replica's subtract, so equal rows leave zero.
 	buckets := make([]atomic.Uint64, min(maxBucketCount, heapBytes/bucketBytes+1))
@@ -127,6 +132,17 @@ func (c *comparison) run(ctx context.Context, table tablestate.Table) (result Ta
 		err = c.listDifferences(ctx, len(buckets), differing, &result)
 	}
 	return result, err
+}
+
+// removeGeneratedValues gives the changes the layout of the table.
+func (c *comparison) removeGeneratedValues(ctx context.Context, table tablestate.Table) error {
+	return c.store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
+		projection, err := tablestate.LoadProjection(ctx, conn, table)
+		for index := range c.changes {
+			c.changes[index] = *projection.Apply(&c.changes[index])
+		}
+		return err
+	})
 }
 
 func getSignedHash(side side, row *row, count int64) uint64 {

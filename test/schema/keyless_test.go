@@ -12,11 +12,13 @@ import (
 
 // keylessTableShapes define a table @ with the columns id and amount.
 var keylessTableShapes = map[string]string{
-	"plain":      "CREATE TABLE @ (id int, amount int, body json DEFAULT '{}')",
-	"deferred":   "CREATE TABLE @ (id int PRIMARY KEY DEFERRABLE, amount int)",
-	"selected":   "CREATE TABLE @ AS SELECT -n AS id, n AS amount FROM generate_series(100, 103) n",
-	"lost_key":   "CREATE TABLE @ (id int PRIMARY KEY, amount int); INSERT INTO @ VALUES (-100, 0); ALTER TABLE @ DROP CONSTRAINT @_pkey",
-	"inheriting": "CREATE TABLE @_base (id int PRIMARY KEY, amount int); CREATE TABLE @ () INHERITS (@_base)",
+	"plain":        "CREATE TABLE @ (id int, amount int, body json DEFAULT '{}')",
+	"deferred":     "CREATE TABLE @ (id int PRIMARY KEY DEFERRABLE, amount int)",
+	"computed":     "CREATE TABLE @ (id int, label text GENERATED ALWAYS AS (repeat('x', 9000) || id) STORED, amount int)",
+	"computed_key": "CREATE TABLE @ (doubled int GENERATED ALWAYS AS (id * 2) STORED PRIMARY KEY, id int, amount int)",
+	"selected":     "CREATE TABLE @ AS SELECT -n AS id, n AS amount FROM generate_series(100, 103) n",
+	"lost_key":     "CREATE TABLE @ (id int PRIMARY KEY, amount int); INSERT INTO @ VALUES (-100, 0); ALTER TABLE @ DROP CONSTRAINT @_pkey",
+	"inheriting":   "CREATE TABLE @_base (id int PRIMARY KEY, amount int); CREATE TABLE @ () INHERITS (@_base)",
 	"partitioned": `CREATE TABLE @ (id int, amount int) PARTITION BY RANGE (id);
 		CREATE TABLE @_low PARTITION OF @ FOR VALUES FROM (MINVALUE) TO (3); CREATE TABLE @_high PARTITION OF @ DEFAULT`,
 }
@@ -36,7 +38,14 @@ func TestTablesWithoutAUsableKeyAreReplicated(t *testing.T) {
 		c.ExecPrimary(t, expandShapes("loaded", write)+expandShapes("rewritten", "#;"+fill+write))
 		c.CompareTables(t)
 		c.ExecPrimary(t, `ALTER TABLE earlier_plain ADD PRIMARY KEY (id); ALTER TABLE later_partitioned ADD PRIMARY KEY (id);
-			UPDATE earlier_plain SET amount = 7; UPDATE later_partitioned SET amount = 7`)
+			UPDATE earlier_plain SET amount = 7; UPDATE later_partitioned SET amount = 7;
+			ALTER TABLE later_plain ADD tripled int GENERATED ALWAYS AS (id * 3) STORED; UPDATE later_plain SET id = id + 1;
+			ALTER TABLE earlier_computed ADD PRIMARY KEY (id); UPDATE earlier_computed SET id = -id;
+			UPDATE later_computed SET amount = 7; ALTER TABLE later_computed ALTER label DROP EXPRESSION; UPDATE later_computed SET label = id`)
+		c.CompareTables(t)
+		c.ExecPrimary(t, `UPDATE later_plain SET id = id + 1; TRUNCATE loaded_computed_key;
+			INSERT INTO loaded_computed_key (id) SELECT generate_series(1, 20000); UPDATE loaded_computed_key SET id = -id WHERE id % 3 = 0`)
+		c.ExecPrimary(t, "UPDATE loaded_computed_key SET amount = id")
 		c.CompareTables(t)
 		checkUndisturbed(t, c)
 		if count := c.GetRelayStatus(t, 0).UndescribedCommits; source == "wal" && count != 0 {

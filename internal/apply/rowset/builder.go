@@ -144,7 +144,7 @@ func (b *Builder) Add(added *change.Change) error {
 	if table == nil || changes.partition.isEmpty {
 		return nil
 	}
-	switch added.Layout {
+	switch added = table.Projection.Apply(added); added.Layout {
 	case table.Layout:
 	case change.InexactLayout:
 		return &TableError{table.ID, change.InexactRowError{Table: table.ID}}

@@ -165,6 +165,7 @@ func (r *KeyReader) ReleaseChanges() {
 
 // ReadKeys returns the keys of an insert, an update or a delete. If isValid is false, a Builder rejects the change.
 func (r *KeyReader) ReadKeys(table *Table, changed *change.Change) (keys ChangedKeys, isValid bool) {
+	changed = table.Projection.Apply(changed)
 	oldTuple, newTuple := changed.Old, changed.New
 	switch {
 	case changed.Layout != table.Layout && changed.Layout != change.InexactLayout: // An inexact row must fail before a later change of its key does.

@@ -38,6 +38,8 @@ type Table struct {
 	Name        string
 	Layout      change.Layout
 	ColumnCount int
+	// Projection is nil unless rows can have generated columns too.
+	Projection *change.Projection
 	// Key is empty for a keyless table, which is a multiset of whole rows.
 	Key []KeyColumn
 	// LacksIndex is set if the store cannot find rows until the table has caught up. Only the transaction that has changed the table sees it.

@@ -81,6 +81,10 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 		{script: keyless + "ALTER TABLE t SET UNLOGGED; COMMIT; ALTER TABLE t SET LOGGED", expected: automaticFull},
 		{script: keyless + "ALTER TABLE t ADD r regclass; UPDATE t SET a = 1", expected: refused},
 		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) VIRTUAL; UPDATE t SET a = 1", expected: refused, minVersion: 18},
+		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; UPDATE t SET a = 1", expected: automaticFull},
+		{script: "CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)", expected: automaticFull},
+		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; ALTER TABLE t DROP id; UPDATE t SET a = 1", expected: automaticFull},
+		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED, REPLICA IDENTITY FULL; UPDATE t SET a = 1", expected: ownFull},
 		{script: "CREATE TEMPORARY TABLE t (a int)", expected: refused},
 
 		{script: "CREATE TABLE t (a int); ALTER TABLE t REPLICA IDENTITY FULL", expected: ownFull},
@@ -108,7 +112,10 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 }
 
 func TestRelaySetsTheIdentitiesThatCommandsCannot(t *testing.T) {
-	f := newIdentityFixture(t, "CREATE TABLE earlier (a int)")
+	f := newIdentityFixture(t, `CREATE TABLE earlier (a int);
+		CREATE TABLE computed (a int, g int GENERATED ALWAYS AS (a) STORED); ALTER TABLE computed REPLICA IDENTITY FULL`)
+	f.checkState("computed", ownFull, "after set-up")
+	pgtest.Exec(t, f.conn, "UPDATE computed SET a = 1")
 	f.checkState("earlier", automaticFull, "after set-up")
 	pgtest.Exec(t, f.conn, "CREATE TABLE scanned AS SELECT 1 AS a; DECLARE open CURSOR FOR TABLE scanned")
 	pgtest.Exec(t, f.conn, "CREATE TABLE frozen (a int); SET TRANSACTION READ ONLY")

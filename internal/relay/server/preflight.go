@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/source/wal/typecheck"
 )
 
 // sourceCapacities are measured figures: see docs/performance.md and docs/guarantees.md.
@@ -51,7 +52,16 @@ func Preflight(ctx context.Context, config Config) (setup.Report, error) {
 
 func addSourceRefusals(ctx context.Context, conn *pgx.Conn, report *setup.Report) error {
 	if report.Source.Name == SourceWAL {
-		return nil
+		oids, err := pgclient.QueryRows(ctx, conn, pgx.RowTo[uint32],
+			"SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'")
+		if err != nil {
+			return err
+		}
+		columns, err := typecheck.ListUndecodableColumns(ctx, conn, oids)
+		for _, column := range columns {
+			report.AddRefusedTable(column.TableName, column.FormatReason(), "To replicate it, "+typecheck.Remedy+".")
+		}
+		return err
 	}
 	tables, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[setup.RefusedTable], `
 		WITH RECURSIVE xml_type(oid) AS (

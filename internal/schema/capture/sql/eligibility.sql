@@ -11,10 +11,16 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
             format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)]
     WHEN bad_column.refusal IS NOT NULL THEN bad_column.refusal
     WHEN c.relkind = 'm' THEN NULL
-    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail.
-    WHEN c.relreplident = 'f' AND current_setting('server_version_num')::integer >= 180000 AND EXISTS (
-        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
-        THEN ARRAY['generated_identity', 'it has generated columns under REPLICA IDENTITY FULL']
+    -- From version 18 on, a publication makes UPDATE and DELETE fail unless it sends the generated columns of the replica identity.
+    -- It cannot send virtual ones.
+    WHEN (c.relreplident = 'f' OR c.relreplident = 'd' AND (key.columns IS NULL OR key.refusal IS NOT NULL)) AND EXISTS (
+        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped OFFSET 0)
+        THEN ARRAY['generated_identity', 'it has a virtual generated column, so it needs an ordinary primary key as its replica identity']
+    WHEN c.relreplident = 'f' AND EXISTS (
+        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped OFFSET 0) AND EXISTS (
+        SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */)
+            AND (SELECT to_jsonb(p) ->> 'pubgencols' <> 's' FROM pg_catalog.pg_publication p WHERE oid = prpubid) OFFSET 0)
+        THEN ARRAY['wrong_publication', 'it is waiting to be published']
     WHEN c.relreplident = 'f' THEN NULL
     WHEN c.relreplident = 'n' THEN ARRAY['no_key', 'its REPLICA IDENTITY is NOTHING']
     WHEN key.columns IS NULL AND c.relreplident = 'i' THEN ARRAY['no_key', 'its replica identity index is missing or invalid']

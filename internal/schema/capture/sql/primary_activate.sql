@@ -54,10 +54,12 @@ BEGIN
         PERFORM slipstream.restore_publication('{slipstream.heartbeat,slipstream.schema_change}');
         -- A new slot and close_gap both wait for running writers, so this needs no lock that blocks them.
         FOR statement IN
-            SELECT format('ALTER PUBLICATION slipstream %s TABLE %s', action, string_agg('ONLY ' || table_oid::regclass, ', '))
-            FROM (SELECT table_oid, CASE WHEN refusal IS NULL THEN 'ADD' ELSE 'DROP' END, row_number() OVER ()
+            SELECT format('ALTER PUBLICATION %I %s TABLE %s', publication, action, string_agg('ONLY ' || table_oid::regclass, ', '))
+            FROM (SELECT table_oid, CASE WHEN refusal IS NULL THEN 'ADD' ELSE 'DROP' END, row_number() OVER (),
+                    CASE WHEN refusal IS NULL THEN slipstream.choose_publication(table_oid) ELSE 'slipstream' END
                 FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'r'))
-                WHERE (refusal IS NULL) <> slipstream.is_published(table_oid)) t(table_oid, action, n) GROUP BY action, n / 1000
+                WHERE (refusal IS NULL) <> slipstream.is_published(table_oid)) t(table_oid, action, n, publication)
+            WHERE publication IN (SELECT pubname FROM pg_publication) GROUP BY publication, action, n / 1000
         LOOP
             PERFORM slipstream.execute_without_triggers(statement);
         END LOOP;

@@ -6,13 +6,6 @@
 -- 3. A table is unpublished before it loses its last identity.
 -- 4. A failure changes nothing. The table is then refused if it has no identity, and a relay tries again.
 
--- Whether relays replicate tables without a key, or NULL until one has recorded that in this function's comment (identity.go).
-CREATE OR REPLACE FUNCTION slipstream.replicates_keyless_tables() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT CASE description WHEN 'replicate' THEN true WHEN 'refuse' THEN false END FROM pg_description
-        WHERE objoid = 'slipstream.replicates_keyless_tables'::regproc AND classoid = 'pg_proc'::regclass AND objsubid = 0);
-END $$;
-
 CREATE OR REPLACE FUNCTION slipstream.choose_replica_identities(oid[], boolean)
 RETURNS TABLE (table_oid oid, present_identity "char", expected_identity "char", has_valid_key boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN

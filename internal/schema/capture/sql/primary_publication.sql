@@ -168,12 +168,29 @@ BEGIN
         WHERE attrelid = table_oid AND atttypid >= 16384 AND /* is stored type */);
 END $$;
 
+-- Whether relays replicate tables without a key, or NULL until one has recorded that in this function's comment (identity.go).
+CREATE OR REPLACE FUNCTION slipstream.replicates_keyless_tables() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT CASE description WHEN 'replicate' THEN true WHEN 'refuse' THEN false END FROM pg_description
+        WHERE objoid = 'slipstream.replicates_keyless_tables'::regproc AND classoid = 'pg_proc'::regclass AND objsubid = 0);
+END $$;
+
+-- Whether a table's refusal follows from its kind, or from a choice of its owner or of the operator. The status command reports the others.
+CREATE OR REPLACE FUNCTION slipstream.is_intended_refusal(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND CASE
+        WHEN relkind = 'f' OR relpersistence <> 'p' OR NOT relispopulated OR relreplident = 'n' THEN true
+        WHEN relreplident = 'd' AND NOT slipstream.replicates_keyless_tables()
+            THEN slipstream.find_refusal_cause(ARRAY[oid]) IN ('no_key', 'unusable_key', 'implicit_cast', 'generated_identity') END);
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.make_replication_entry(mode text, table_oid oid, published boolean, refusal text, key_columns int2[])
 RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry(mode, 'replication', table_oid, 0, table_oid, jsonb_build_object('key', key_columns,
         'version', slipstream.get_member_version(table_oid),
-        'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published')
-            WHEN slipstream.has_stored_type(table_oid) THEN '/* stored type reason */' END))
+        'reason', reason, 'isUnexpected', CASE WHEN reason IS NULL THEN false ELSE NOT slipstream.is_intended_refusal(table_oid) END))
+    FROM (SELECT CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published')
+        WHEN slipstream.has_stored_type(table_oid) THEN '/* stored type reason */' END OFFSET 0) r(reason)
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
@@ -216,6 +233,11 @@ BEGIN
     LOOP
         IF t.is_view THEN
             RETURN NEXT slipstream.make_replication_entry('observe', t.table_oid, t.refusal IS NULL, t.refusal, NULL);
+            CONTINUE;
+        END IF;
+        IF t.cause = 'wrong_publication' AND t.is_locked THEN
+            PERFORM slipstream.set_published(t.table_oid, false);
+            RETURN QUERY SELECT slipstream.update_publication(ARRAY[t.table_oid]);
             CONTINUE;
         END IF;
         published := t.refusal IS NULL AND (t.was_published OR t.is_locked);

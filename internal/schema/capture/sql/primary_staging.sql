@@ -2,6 +2,20 @@
 -- So a transaction adds its tables to a staging publication that no other has locked, and moves them to publication slipstream
 -- at its commit. A relay moves those that remain. Sources read all these publications alike.
 
+-- From version 18 on, the last one instead keeps the tables that have REPLICA IDENTITY FULL and a stored generated column. PostgreSQL
+-- rejects their updates unless their publication sends those columns. Relays of earlier releases would not read one with a new name.
+CREATE OR REPLACE FUNCTION slipstream.get_generated_publication() RETURNS name LANGUAGE sql STABLE AS $$
+    SELECT names[cardinality(names)] FROM CAST('{/* staging publications */}' AS name[]) names
+    WHERE current_setting('server_version_num')::integer >= 180000
+$$;
+
+-- The publication in which the table stays.
+CREATE OR REPLACE FUNCTION slipstream.choose_publication(table_oid oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN coalesce((SELECT slipstream.get_generated_publication() FROM pg_class WHERE oid = table_oid AND relreplident = 'f'
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped)), 'slipstream');
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.has_staging_columns() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'staging_xid');
@@ -45,6 +59,11 @@ BEGIN
             older_slots = ARRAY(SELECT slot_name FROM pg_replication_slots WHERE NOT is_altered AND NOT temporary AND starts_with(slot_name, 'slipstream_')
                 AND (database = current_database() OR slot_name IN (SELECT 'slipstream_' || relay FROM slipstream.heartbeat)));
     END IF;
+    IF EXISTS (SELECT FROM pg_publication p WHERE pubname = slipstream.get_generated_publication() AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
+        PERFORM slipstream.execute_without_triggers(
+            format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', slipstream.get_generated_publication()));
+        UPDATE slipstream.capture_state SET staging_versions = (/* staging versions */);
+    END IF;
 END $$;
 
 -- A relay calls this before it reads the slot. If the result is true, it must read the staging publications too.
@@ -81,16 +100,23 @@ BEGIN
     IF current_setting('server_version_num')::integer >= 150000 AND slipstream.has_staging_columns() THEN
         is_enabled := EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}');
     END IF;
-    IF NOT is_enabled THEN
+    IF slipstream.get_generated_publication() IS NOT NULL
+            AND slipstream.read_catalogs(format('slipstream.choose_publication(%s)', table_oid)) <> '"slipstream"' THEN
+        IF NOT is_enabled OR NOT slipstream.try_alter_publication(slipstream.get_generated_publication(), 'ADD', ARRAY[table_oid]) THEN
+            RAISE lock_not_available USING MESSAGE = format('publication %s is not available', slipstream.get_generated_publication());
+        END IF;
+        RETURN;
+    ELSIF NOT is_enabled THEN
         PERFORM slipstream.set_published(table_oid, true);
         RETURN;
-    ELSIF publication = ANY ('{/* staging publications */}') THEN
+    ELSIF publication = ANY ('{/* staging publications */}') AND publication IS DISTINCT FROM slipstream.get_generated_publication() THEN
         PERFORM slipstream.alter_publication(publication, 'ADD', ARRAY[table_oid]);
         RETURN;
     END IF;
     -- The lock would keep a publication's earlier tables from being moved or unpublished.
     -- The test for those also reads the deleted rows that a slot retains, so a session's transactions use the publications in rotation.
     FOR publication, needs_empty IN SELECT name, pass = 1 FROM generate_series(1, 2) pass, unnest('{/* staging publications */}'::name[]) name
+        WHERE name IS DISTINCT FROM slipstream.get_generated_publication()
         ORDER BY pass, name <= current_setting('slipstream.last_staging_publication', true)::name, name
     LOOP
         CONTINUE WHEN needs_empty AND EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = publication) OFFSET 0);
@@ -108,7 +134,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_staged_tables(is_own_only boolean) RE
 BEGIN
     RETURN (SELECT coalesce(jsonb_agg(staged), '[]') FROM (
         SELECT prrelid AS table_oid, pubname FROM pg_publication p, LATERAL (SELECT xmin, prrelid FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
-        WHERE pubname = ANY ('{/* staging publications */}') AND (NOT is_own_only OR slipstream.is_own(r.xmin))
+        WHERE pubname = ANY (array_remove('{/* staging publications */}', slipstream.get_generated_publication()))
+          AND (NOT is_own_only OR slipstream.is_own(r.xmin))
           AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = prrelid), 'USAGE') LIMIT 200) staged);
 END $$;
 

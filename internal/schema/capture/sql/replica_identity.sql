@@ -4,7 +4,8 @@ SELECT c.oid, c.relreplident AS present, CASE
     -- A publication of the user's rejects updates without an identity, and under FULL it can reject those that a key allows.
     WHEN NOT key.is_valid AND c.relreplident = 'f' AND foreign_publication.has_table THEN 'f'
     WHEN key.is_valid AND foreign_publication.rejects_full THEN 'd'
-    WHEN $2 AND c.oid = ANY (ARRAY(SELECT oid FROM (/* eligibility under FULL */) e WHERE reason IS NULL)) THEN
+    WHEN $2 AND c.oid = ANY (ARRAY(
+        SELECT oid FROM (/* eligibility under FULL */) e WHERE reason IS NULL OR cause = 'wrong_publication')) THEN
         CASE WHEN under_default.reason IS NULL THEN 'd' ELSE 'f' END
     ELSE 'd' END::"char" AS expected,
     under_default.reason, key.is_valid AS has_key

@@ -1,0 +1,35 @@
+package change
+
+// Projection removes stored generated columns from rows. A store computes those, but from PostgreSQL 18 on,
+// pgoutput has to send them for a table with REPLICA IDENTITY FULL, and does not say which columns they are.
+type Projection struct {
+	// From is the layout with those columns, and To the one without.
+	From, To Layout
+	// IsGenerated has an element for each column of From.
+	IsGenerated []bool
+}
+
+// Apply returns row itself unless it is a well-formed row of p.From. p can be nil.
+func (p *Projection) Apply(row *Change) *Change {
+	if p == nil || row.Layout != p.From {
+		return row
+	}
+	projected := *row
+	projected.Layout = p.To
+	for _, tuple := range []*Tuple{&projected.Old, &projected.New} {
+		if len(*tuple) == 0 {
+			continue
+		}
+		values, err := tuple.Split(make([]Value, 0, len(p.IsGenerated)))
+		if err != nil || len(values) != len(p.IsGenerated) {
+			return row
+		}
+		*tuple = make(Tuple, 0, len(*tuple))
+		for index, value := range values {
+			if !p.IsGenerated[index] {
+				*tuple = append(*tuple, value...)
+			}
+		}
+	}
+	return &projected
+}

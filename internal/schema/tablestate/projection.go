@@ -1,0 +1,30 @@
+package tablestate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// LoadProjection returns the projection to the table's Layout, or nil if the primary's table has no stored generated column.
+func LoadProjection(ctx context.Context, store *pgx.Conn, table Table) (*change.Projection, error) {
+	var names []string
+	var typeOIDs []uint32
+	var isGenerated []bool
+	if err := store.QueryRow(ctx, `
+		SELECT array_agg(definition ->> 'name' ORDER BY sub), array_agg((definition #>> '{type,id}')::oid ORDER BY sub),
+			array_agg(generated = 's' ORDER BY sub)
+		FROM slipstream.object, coalesce(definition ->> 'generated', '') AS generated
+		WHERE class = 'column' AND oid = $1 AND sub > 0 AND generated <> 'v'`,
+		uint32(table.ID)).Scan(&names, &typeOIDs, &isGenerated); err != nil {
+		return nil, fmt.Errorf("list the generated columns of table %s: %w", table.FormatName(), err)
+	}
+	if !slices.Contains(isGenerated, true) {
+		return nil, nil
+	}
+	return &change.Projection{From: change.HashLayout(names, typeOIDs), To: table.Layout, IsGenerated: isGenerated}, nil
+}
