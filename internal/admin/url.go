@@ -21,7 +21,7 @@ func ReplaceLoopbackHost(adminURL, host string) string {
 // ResolveWildcardHost replaces a host such as 0.0.0.0 in the adminURL that a node on host has reported.
 func ResolveWildcardHost(adminURL, host string) string {
 	parsed, err := url.Parse(adminURL)
-	if err != nil || parsed.Hostname() != "" && !net.ParseIP(parsed.Hostname()).IsUnspecified() {
+	if err != nil || adminURL == "" || parsed.Hostname() != "" && !net.ParseIP(parsed.Hostname()).IsUnspecified() {
 		return adminURL
 	}
 	parsed.Host = net.JoinHostPort(host, parsed.Port())

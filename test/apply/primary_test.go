@@ -37,9 +37,8 @@ func TestPrimaryIsSafe(t *testing.T) {
 			CREATE TABLE deferrable_key (id int PRIMARY KEY DEFERRABLE);
 			CREATE TABLE generated_full (id int, twice int GENERATED ALWAYS AS (id * 2) STORED); ALTER TABLE generated_full REPLICA IDENTITY FULL;`,
 			func(s *scenario) {
-				for table, reason := range map[string]string{"keyless": "primary key", "deferrable_key": "deferrable", "generated_full": "generated"} {
+				for _, table := range []string{"keyless", "deferrable_key", "generated_full"} {
 					s.writeTable(table)
-					s.assertReadIsRefused(table, reason)
 				}
 			}},
 		{"tables_that_lose_their_identity", `
@@ -50,14 +49,21 @@ func TestPrimaryIsSafe(t *testing.T) {
 			func(s *scenario) {
 				for table, statement := range map[string]string{
 					"dropped_key": "ALTER TABLE dropped_key DROP CONSTRAINT dropped_key_pkey", "dropped_column": "ALTER TABLE dropped_column DROP k",
-					"dropped_index": "DROP INDEX identity", "no_identity": "ALTER TABLE no_identity REPLICA IDENTITY NOTHING", "created": "CREATE TABLE created (id int)",
+					"dropped_index": "DROP INDEX identity", "no_identity": "ALTER TABLE no_identity REPLICA IDENTITY NOTHING",
 				} {
 					s.exec("BEGIN", statement)
 					s.writeTable(table)
 					s.exec("COMMIT")
-					s.assertReadIsRefused(table, "not replicated")
 				}
+				s.assertReadIsRefused("dropped_index", "not replicated")
+				s.assertReadIsRefused("no_identity", "not replicated")
 			}},
+		{"table_created_without_a_key", "", func(s *scenario) {
+			s.mayCopyTables = true // It is published only at the commit.
+			s.exec("BEGIN", "CREATE TABLE created (id int)")
+			s.writeTable("created")
+			s.exec("COMMIT")
+		}},
 		{"row_level_security", insertItems(1, 100) + `
 			ALTER TABLE items ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY even ON items USING (id % 2 = 0);`,
 			func(s *scenario) { s.exec(insertItems(101, 200), updateItems(50, 150, "updated")) }},

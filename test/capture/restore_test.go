@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -68,7 +67,7 @@ func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 		runTool("pg_restore", "--section=pre-data", "--section=data", archive, "--dbname="+c.PrimaryDSN)
 		pgtest.WaitUntil(t, "the relay has completed the restored objects", func() bool {
 			_, err := queryReplica(t, c, "0", "SELECT 1 FROM total")
-			return strings.Contains(fmt.Sprint(err), "no primary key")
+			return err == nil && int(c.GetReplicaStatus(t, 0).SeedCount) > seedCount // The table has no key yet.
 		})
 		runTool("pg_restore", "--section=post-data", archive, "--dbname="+c.PrimaryDSN)
 		checkRecovery(t, c, "a restore in sections", nil)

@@ -23,7 +23,7 @@ const varietyFixture = `
 	UPDATE document SET numbers[1] = 1;
 	CREATE TABLE keyless (label text, amount numeric); ALTER TABLE keyless REPLICA IDENTITY FULL;
 	INSERT INTO keyless VALUES ('twin', 1.50), ('twin', 1.50), (NULL, 2), ('hot', 0);
-	CREATE TABLE unreplicated (id int);`
+	CREATE TABLE unreplicated (id int); ALTER TABLE unreplicated REPLICA IDENTITY NOTHING;`
 
 // churnSQL changes keys, keeps TOASTed values, and rolls a subtransaction back.
 const churnSQL = `BEGIN;
@@ -89,7 +89,7 @@ func TestVerifyNamesDifferencesAndResyncRepairsThem(t *testing.T) {
 
 func TestVerifyComparesDefinitionsAccessRulesAndSettings(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone": "Asia/Tokyo"}, Fixture: `
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, PrimarySettings: map[string]string{"timezone": "Asia/Tokyo"}, Fixture: `
 		CREATE ROLE alice LOGIN; CREATE ROLE staff; CREATE ROLE deputy IN ROLE postgres; ALTER ROLE alice SET datestyle = 'German';
 		CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE keyless (id int); CREATE TABLE intact (id int PRIMARY KEY);
 		CREATE TABLE item (id int PRIMARY KEY, name varchar(9), doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO item VALUES (1, 'a');

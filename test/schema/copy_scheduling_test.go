@@ -22,7 +22,7 @@ func formatInsertTrigger(table, statement string) string {
 
 func TestLongCopiesNeitherDelayASmallOneNorRestart(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY);
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY);
 		CREATE TABLE slow_1 (id int PRIMARY KEY); CREATE TABLE slow_2 (id int); ALTER TABLE slow_2 REPLICA IDENTITY FULL;
 		CREATE TABLE long_1 AS SELECT 1 AS id; CREATE TABLE long_2 AS SELECT 1 AS id; CREATE TABLE small AS SELECT 1 AS id`})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
@@ -62,7 +62,7 @@ func TestLongCopiesNeitherDelayASmallOneNorRestart(t *testing.T) {
 
 func TestCopyFinishesAfterItsProcessHangsAsleep(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE copied AS SELECT 1 AS id", StoreMedium: storefiles.Disk})
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: "CREATE TABLE copied AS SELECT 1 AS id", StoreMedium: storefiles.Disk})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	path := filepath.Join(c.Replicas[0].StoreDirectory(), "data", "hang")
 	testsupport.RequireNoError(t, syscall.Mkfifo(path, 0))
@@ -80,7 +80,7 @@ func TestCopyFinishesAfterItsProcessHangsAsleep(t *testing.T) {
 
 func TestCopyIgnoresAnOpenChangeOfAnotherType(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TYPE state AS ENUM ('open'); CREATE TYPE pair AS (a int); CREATE TYPE mood AS ENUM ('good');
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE TYPE state AS ENUM ('open'); CREATE TYPE pair AS (a int); CREATE TYPE mood AS ENUM ('good');
 		CREATE TABLE labeled AS SELECT 1 AS id, '{open}'::state[] AS states; CREATE TABLE paired AS SELECT 1 AS id, ROW(1)::pair AS pair;
 		CREATE TABLE unrelated AS SELECT 1 AS id, 'good'::mood AS mood`})
 	reader, migration := connectReplica(t, c), c.ConnectPrimary(t)

@@ -10,7 +10,7 @@ import (
 func TestTableLosesItsKeyWhileAnotherTransactionHasCreatedOne(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+		c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Source: source, Fixture: `
 			CREATE TABLE rekeyed (id int PRIMARY KEY, amount int); INSERT INTO rekeyed VALUES (1, 1);
 			CREATE TABLE keyless (LIKE rekeyed INCLUDING ALL); INSERT INTO keyless VALUES (1, 1);
 			CREATE TABLE unlogged (LIKE rekeyed INCLUDING ALL)`})

@@ -18,7 +18,7 @@ import (
 func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+		c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Source: source, Fixture: `
 			CREATE TABLE keyless (a int); CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; SELECT lo_from_bytea(4242, 'x')`})
 		c.ExecPrimary(t, `INSERT INTO keyless VALUES (1), (2); UPDATE keyless SET a = 3 WHERE a = 1; ALTER TABLE t SET UNLOGGED; INSERT INTO t DEFAULT VALUES;
 			CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA; CREATE VIEW v AS TABLE keyless;
@@ -115,7 +115,7 @@ func TestSubsetAndReplicaIndex(t *testing.T) {
 
 func TestTablesWithCastsAreApplied(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TYPE e AS ENUM ('a', 'b', 'c');
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE TYPE e AS ENUM ('a', 'b', 'c');
 		CREATE FUNCTION to_text(e) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
 			'BEGIN IF session_user = ''slipstream_store'' THEN RAISE query_canceled; END IF; RETURN upper(format(''%s'', $1)); END';
 		CREATE CAST (e AS text) WITH FUNCTION to_text AS IMPLICIT; CREATE CAST (varchar AS e) WITH INOUT AS IMPLICIT;

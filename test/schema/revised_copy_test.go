@@ -13,7 +13,7 @@ import (
 func TestCopyContinuesAcrossCompatibleChanges(t *testing.T) {
 	t.Parallel()
 	// Each table has two block ranges.
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE ROLE new_owner; CREATE SCHEMA archive;
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE ROLE new_owner; CREATE SCHEMA archive;
 		CREATE TABLE keyed (id int, dropped int, a text, b text, doubled int GENERATED ALWAYS AS (id * 2) STORED) WITH (fillfactor = 10);
 		ALTER TABLE keyed DROP dropped; INSERT INTO keyed SELECT id, repeat('a', 500), 'b' FROM generate_series(1, 2200) id;
 		CREATE TABLE keyless WITH (fillfactor = 10) AS TABLE keyed`})

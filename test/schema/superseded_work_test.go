@@ -46,7 +46,7 @@ func TestSupersededCommandsAreNotReconciled(t *testing.T) {
 
 func TestTruncateEndsACopy(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE small AS SELECT 0 AS id, '' AS note; CREATE INDEX small_note ON small (note);
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE TABLE small AS SELECT 0 AS id, '' AS note; CREATE INDEX small_note ON small (note);
 		CREATE TABLE large AS TABLE small; CREATE INDEX large_note ON large (note)`})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	// No copy finishes while this session has the lock.

@@ -19,7 +19,7 @@ func checkSameSchema(t *testing.T, c *clustertest.Cluster) {
 	const summary = `SELECT string_agg(line, E'\n' ORDER BY line) FROM (
 		SELECT concat_ws(' ', table_name, column_name, data_type, character_maximum_length, is_nullable, column_default)
 		FROM information_schema.columns WHERE table_schema = 'public'
-		UNION ALL SELECT replace(indexdef, 'UNIQUE ', '') FROM pg_indexes WHERE schemaname = 'public'
+		UNION ALL SELECT replace(indexdef, 'UNIQUE ', '') FROM pg_indexes WHERE schemaname = 'public' AND indexname !~ '^slipstream_row_'
 		UNION ALL SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace AND contype IN ('p', 'u')) l(line)`
 	expected := pgtest.QueryValue[string](t, c.ConnectPrimary(t), summary)
 	if actual := pgtest.QueryValue[string](t, connectReplica(t, c), summary); actual != expected {
@@ -37,8 +37,7 @@ func TestPgbenchInitialization(t *testing.T) {
 		runPgbench("--initialize")
 		runPgbench("--initialize", "--partitions=3", "--foreign-keys")
 		runPgbench("--transactions=200", "--client=2")
-		c.CompareTables(t, "public.pgbench_history")
-		checkRefused(t, connectReplica(t, c), "TABLE pgbench_history", "no primary key")
+		c.CompareTables(t)
 		checkSameSchema(t, c)
 		checkUndisturbed(t, c)
 	})

@@ -11,7 +11,7 @@ import (
 
 func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY);
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY);
 		CREATE TABLE copied (id int); INSERT INTO copied VALUES (1);
 		CREATE TABLE backfilled (id int PRIMARY KEY); INSERT INTO backfilled SELECT generate_series(1, 50000)`})
 	store, reader, idleReader := c.ConnectStore(t, 0), connectReplica(t, c), connectReplica(t, c)

@@ -98,8 +98,7 @@ func TestKeylessTablesWithCompositeAndGeneratedColumns(t *testing.T) {
 		c.ExecPrimary(t, "ALTER TYPE fullname ADD ATTRIBUTE suffix text, DROP ATTRIBUTE first")
 		c.ExecPrimary(t, `UPDATE person SET name.suffix = 'Jr' WHERE age = 1; DELETE FROM person WHERE age = 2;
 			UPDATE computed SET a = 5 WHERE a = 1; DELETE FROM computed WHERE a = 2; INSERT INTO computed (a, b) VALUES (3, 4)`)
-		checkSameOutcomes(t, c, "NONE", "TABLE person")
-		checkRefused(t, connectReplica(t, c), "TABLE computed", "generated columns under REPLICA IDENTITY FULL")
+		checkSameOutcomes(t, c, "NONE", "TABLE person", "TABLE computed")
 		checkUndisturbed(t, c)
 	})
 }

@@ -12,7 +12,7 @@ func TestJobIsMeasuredAndVerified(t *testing.T) {
 	options := newSmallOptions(t, JobScenario)
 	options.Job = &job.Job{
 		Name:  "locking",
-		SetUp: "CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE keyless (id int);",
+		SetUp: "CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE keyless (id int); ALTER TABLE keyless REPLICA IDENTITY NOTHING;",
 		Script: `-- probe: SELECT count(*) FROM item
 			BEGIN; LOCK item; INSERT INTO item SELECT generate_series(1, 1000); SELECT pg_sleep(2); COMMIT;`,
 	}
