@@ -17,7 +17,7 @@ const (
 
 	createKeyed     = "CREATE TABLE migration.migrated (id int PRIMARY KEY, {columns})"
 	createComposite = "CREATE TABLE migration.migrated (id int, part migration.part DEFAULT 'open', {columns}, PRIMARY KEY (part, id)); CREATE INDEX ON migration.migrated (part)"
-	createKeyless   = "CREATE TABLE migration.migrated (id int, {columns}); ALTER TABLE migration.migrated REPLICA IDENTITY FULL"
+	createKeyless   = "CREATE TABLE migration.migrated (id int, {columns})"
 	createEnum      = "CREATE TYPE migration.state AS ENUM ('open', 'Closed')"
 	fillMigrated    = "INSERT INTO {migrated} {rows} FROM generate_series(1, 25) n"
 	changeMigrated  = "UPDATE {migrated} SET {column} = {value} WHERE id % 3 = 0; UPDATE {same} SET id = -id WHERE id % 3 = 1; DELETE FROM {same} WHERE id % 4 = 0"

@@ -26,7 +26,6 @@ var (
 	regressSource    = flag.String("regress-source", "auto", "the relay's --source")
 	regressFirst     = flag.Int("regress-first", 0, "index of the first schedule group that is replicated; earlier groups precede the seed")
 	regressLast      = flag.Int("regress-last", 99, "index of the last schedule group")
-	regressFull      = flag.Bool("regress-full", true, "give keyless tables REPLICA IDENTITY FULL, so that their rows are compared too")
 )
 
 const (
@@ -34,21 +33,6 @@ const (
 	skippedScript = "encoding"
 	// naturallyDifferentViews read system catalogs or sample pages.
 	naturallyDifferentViews = `pg_get_viewdef(c.oid) ~ 'TABLESAMPLE|pg_class|pg_stat|pg_locks|pg_rewrite|random\(|now\(|CURRENT_'`
-
-	identityTriggerSQL = `
-		CREATE FUNCTION information_schema.set_full_identity() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
-		DECLARE
-			name text;
-		BEGIN
-			FOR name IN SELECT object_identity FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
-				WHERE classid = 'pg_class'::regclass AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'd' AND c.oid >= 16384
-				  AND schema_name NOT IN ('slipstream', 'pg_catalog') AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
-			LOOP
-				EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', name);
-			END LOOP;
-		END $$;
-		CREATE EVENT TRIGGER zz_set_full_identity ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
-			EXECUTE FUNCTION information_schema.set_full_identity()`
 )
 
 // Outcomes of a relation. Each follows its kind, "table" or "view".
@@ -60,7 +44,7 @@ const (
 )
 
 // documentedRefusalPattern matches the reasons of docs/replicated-objects.md that the scripts cause.
-var documentedRefusalPattern = regexp.MustCompile(`generated column|primary key|WITHOUT OVERLAPS|REPLICA IDENTITY|it is unlogged|` +
+var documentedRefusalPattern = regexp.MustCompile(`generated column|REPLICA IDENTITY is NOTHING|replica identity index|it is unlogged|` +
 	`holds type|has not been populated|foreign tables|user-defined|hash-partitioned by an enum`)
 
 // TestRegressionScripts runs PostgreSQL's own regression scripts on the primary. After the seed and after
@@ -70,9 +54,6 @@ func TestRegressionScripts(t *testing.T) {
 		t.Skip("needs -regress-dir")
 	}
 	primary := pgtest.StartPrimary(t, map[string]string{"max_prepared_transactions": "10", "max_locks_per_transaction": "512", "shared_buffers": "128MB"})
-	if *regressFull {
-		pgtest.Exec(t, primary.Open(t), identityTriggerSQL)
-	}
 	groups := readSchedule(t)
 	groups = groups[:min(len(groups), *regressLast+1)]
 	for _, scripts := range groups[:*regressFirst] {
@@ -98,6 +79,7 @@ func TestRegressionScripts(t *testing.T) {
 		}
 	}
 	checkCommand(t, c, true, "tables are equal", "verify")
+	t.Logf("status lists %d refused tables at the end", len(c.GetReplicaStatus(t, 0).UnavailableTables))
 	counts := map[string]int{}
 	for _, outcome := range outcomes {
 		counts[outcome]++
@@ -107,8 +89,7 @@ func TestRegressionScripts(t *testing.T) {
 	}
 	for _, kind := range []string{"table", "view"} {
 		matchedCount, refusedCount := counts[kind+outcomeMatched], counts[kind+outcomeRefused]
-		// Most of the scripts' tables have no key.
-		if kind == "table" && matchedCount == 0 || *regressFull && 100*matchedCount < minimumMatchedPercent*(matchedCount+refusedCount) {
+		if kind == "table" && matchedCount == 0 || 100*matchedCount < minimumMatchedPercent*(matchedCount+refusedCount) {
 			t.Errorf("%d %ss match and %d are refused, expected at least %d%% to match", matchedCount, kind, refusedCount, minimumMatchedPercent)
 		}
 	}
@@ -180,6 +161,9 @@ func compareRelations(t *testing.T, c *clustertest.Cluster, outcomes map[string]
 		case err == nil && actual == expected:
 			outcomes[relation.Name] = relation.Kind + outcomeMatched
 		case pgtest.GetSQLState(err) == "55000" && documentedRefusalPattern.MatchString(err.Error()):
+			if outcomes[relation.Name] != relation.Kind+outcomeRefused {
+				t.Logf("%s %s: %v", relation.Kind, relation.Name, err)
+			}
 			outcomes[relation.Name] = relation.Kind + outcomeRefused
 		default:
 			outcomes[relation.Name] = relation.Kind + "s that are wrong"

@@ -40,11 +40,18 @@ CREATE MATERIALIZED VIEW summary AS SELECT * FROM archive WHERE id %% %d = 0;
 CREATE UNIQUE INDEX ON summary (id);
 CREATE TABLE entry (LIKE line, invoice_id bigint DEFAULT 0, PRIMARY KEY (invoice_id, id));
 CREATE INDEX ON entry (invoice_id);
-CREATE TABLE audit_log (kind text DEFAULT 'change', body json);
-ALTER TABLE audit_log REPLICA IDENTITY FULL;
+CREATE TABLE audit_log (kind text DEFAULT 'change', body json) PARTITION BY LIST (kind);
+CREATE TABLE audit_change PARTITION OF audit_log DEFAULT;
 CREATE VIEW audit AS SELECT (body ->> 0)::bigint AS id, (body ->> 1)::bigint AS value, NULL::text AS payload FROM audit_log;
 CREATE TYPE label AS ENUM ('0');
 CREATE TABLE labeled (id bigint PRIMARY KEY, label label);`, checker.SummaryStep)
+
+const (
+	// previousReleaseSchemaSQL follows jobSchemaSQL if a relay can be of a release that replicates no table without a replica identity.
+	previousReleaseSchemaSQL = "ALTER TABLE keyless REPLICA IDENTITY FULL; ALTER TABLE audit_change REPLICA IDENTITY FULL;"
+	// generatedColumnSQL follows it otherwise.
+	generatedColumnSQL = "ALTER TABLE audit_log ADD size int GENERATED ALWAYS AS (octet_length(kind)) STORED;"
+)
 
 // jobs has one transaction for each way in which applications combine DDL with many rows. Each is valid in any state that the others leave.
 var jobs = []writerProfile{
@@ -154,6 +161,11 @@ var jobs = []writerProfile{
 	// The statistics say that invoice_id is unique, while all rows have the same.
 	{kind: "composite-key-update", breaksPreviousRelease: true, setupSQL: "UPDATE entry SET invoice_id = 0", generate: (*generator).spreadEntries},
 	{kind: "keyless-reload", breaksPreviousRelease: true, generate: func(g *generator) { g.reloadAudit(g.jobRowCount / 4) }},
+	{kind: "keyless-new-partition", breaksPreviousRelease: true, generate: func(g *generator) {
+		g.addChange(checker.Delete, checker.Audit, 0, g.jobRowCount-1)
+		g.addSchemaChange("DROP TABLE audit_change; CREATE TABLE audit_change PARTITION OF audit_log DEFAULT")
+		g.reloadAudit(0)
+	}},
 	{kind: "medium", count: mediumWriterCount, generate: func(g *generator) {
 		rowCount := g.jobRowCount / mediumWriterCount
 		first := (g.firstPrivateID/privateRangeSize - firstJobWriterIndex) * rowCount

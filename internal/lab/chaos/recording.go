@@ -75,7 +75,11 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL); err != nil {
+	keylessSQL := generatedColumnSQL
+	if r.options.PreviousExecutable != "" {
+		keylessSQL = previousReleaseSchemaSQL
+	}
+	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+keylessSQL); err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
 	}
 	if r.freight != nil {

@@ -33,7 +33,7 @@ func buildSchemaSQL() string {
 		}
 		fmt.Fprintf(&sql, "CREATE TABLE %s (id bigint %s, value bigint NOT NULL, payload text);\n", table, key)
 	}
-	return sql.String() + `ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX ON account (value);
+	return sql.String() + `CREATE INDEX ON account (value);
 		CREATE FUNCTION demand_staleness(bound text) RETURNS boolean LANGUAGE sql RETURN set_config('slipstream.max_staleness', bound, true) IS NOT NULL;`
 }
 
