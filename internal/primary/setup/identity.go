@@ -30,6 +30,7 @@ type IdentityUpdater struct {
 	Policy capture.KeylessPolicy
 
 	hasRecordedPolicy bool
+	warmConn          *pgx.Conn
 	searchTime        time.Time
 	retryTimes        map[uint32]time.Time
 }
@@ -66,6 +67,12 @@ func (u *IdentityUpdater) Update(ctx context.Context, conn *pgx.Conn, timeLimit 
 	}
 	maps.DeleteFunc(u.retryTimes, func(_ uint32, retryTime time.Time) bool { return startTime.After(retryTime) })
 	rand.Shuffle(len(oids), func(a, b int) { oids[a], oids[b] = oids[b], oids[a] }) // Busy tables must not use up each call.
+	if len(oids) > 0 && u.warmConn != conn {
+		if err := capture.WarmUpIdentityChange(ctx, conn); err != nil {
+			return err
+		}
+		u.warmConn = conn
+	}
 	var firstErr error
 	deadline := time.Now().Add(timeLimit)
 	for _, oid := range oids {

@@ -86,6 +86,8 @@ func suggestFix(table capture.IneligibleTable) string {
 		return ""
 	case capture.CauseUnlogged:
 		return fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
+	case capture.CauseUnpopulated:
+		return fmt.Sprintf("REFRESH MATERIALIZED VIEW %s;", table.Name)
 	case capture.CauseGeneratedIdentity:
 		return "Give the table a primary key without generated columns, and REPLICA IDENTITY DEFAULT."
 	case capture.CauseNoKey, capture.CauseUnusableKey, capture.CauseImplicitCast:

@@ -37,6 +37,11 @@ const (
 	holderPollInterval  = 5 * time.Millisecond
 )
 
+// briefLockSettings release the lock before the commit is on disk. A commit that is lost in a crash is repeated.
+var briefLockSettings = fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = off;
+	SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL jit = off; SET LOCAL plan_cache_mode = force_generic_plan;
+	SET LOCAL lock_timeout = %d;`, identityLockTimeout.Milliseconds())
+
 // ErrTableBusy means that a table could not be locked without delaying its users.
 var ErrTableBusy = errors.New("another transaction keeps the table locked")
 
@@ -66,6 +71,16 @@ func ListPendingIdentities(ctx context.Context, primary *pgx.Conn) ([]uint32, er
 		return nil, fmt.Errorf("list the tables that need another replica identity: %w", err)
 	}
 	return oids, nil
+}
+
+// WarmUpIdentityChange has the connection compile and plan what UpdateReplicaIdentity runs while it holds up a table's users.
+// That would otherwise triple the time of the first call.
+func WarmUpIdentityChange(ctx context.Context, primary *pgx.Conn) error {
+	_, err := primary.PgConn().Exec(ctx, "BEGIN; "+briefLockSettings+" SELECT slipstream.warm_up_identity_change(); ROLLBACK").ReadAll()
+	if err != nil && !primary.IsClosed() { // The update itself can still succeed.
+		_, err = primary.Exec(ctx, "ROLLBACK")
+	}
+	return err
 }
 
 // UpdateReplicaIdentity gives a table the identity that it needs, and publishes or unpublishes it. The error can wrap ErrTableBusy.
@@ -140,10 +155,7 @@ func runWithBriefLock(ctx context.Context, primary *pgx.Conn, tableOID uint32, s
 			return ErrTableBusy
 		}
 	}
-	// The lock is released before the commit is on disk. A commit that is lost in a crash is repeated.
-	_, err := primary.PgConn().Exec(ctx, fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE;
-		SET LOCAL synchronous_commit = off; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL jit = off; SET LOCAL lock_timeout = %d; %s`,
-		identityLockTimeout.Milliseconds(), statements)).ReadAll()
+	_, err := primary.PgConn().Exec(ctx, briefLockSettings+statements).ReadAll()
 	if failure, isServerError := errors.AsType[*pgconn.PgError](err); isServerError &&
 		(failure.Code == pgerrcode.LockNotAvailable || failure.Code == pgerrcode.DeadlockDetected) {
 		return ErrTableBusy

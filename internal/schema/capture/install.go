@@ -73,6 +73,7 @@ type RefusalCause string
 // The causes that Go code tells apart.
 const (
 	CauseOwner             RefusalCause = "owner"
+	CauseUnpopulated       RefusalCause = "unpopulated"
 	CauseUnlogged          RefusalCause = "unlogged"
 	CauseGeneratedIdentity RefusalCause = "generated_identity"
 	CauseNoKey             RefusalCause = "no_key"

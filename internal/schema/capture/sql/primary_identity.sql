@@ -185,3 +185,12 @@ BEGIN
         END IF;
     END IF;
 END $$;
+
+-- Runs the code of update_replica_identity on a table of its own. The caller must roll back.
+CREATE OR REPLACE FUNCTION slipstream.warm_up_identity_change() RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    schema_name constant text := 'slipstream_warm_up_' || pg_backend_pid();
+BEGIN
+    PERFORM slipstream.execute_without_triggers(format('CREATE SCHEMA %s CREATE TABLE keyless (value integer)', schema_name));
+    PERFORM slipstream.revisit_table((schema_name || '.keyless')::regclass), slipstream.move_staged_tables(true);
+END $$;
