@@ -59,6 +59,8 @@ type Definition struct {
 	Bound string
 	// Reason says why a table is not published.
 	Reason string
+	// IsUnexpected is set if nobody has chosen that Reason.
+	IsUnexpected bool
 	// Key has the attribute numbers of a table's key, or of an index that can be one.
 	Key []int64
 	// IsValidated is convalidated of a domain's constraint, whose expression is Check.
