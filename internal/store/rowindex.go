@@ -25,7 +25,7 @@ const (
 	filledRowIndex
 )
 
-// rowIndexFormat tells the row indexes of earlier releases apart, which stay in use. describeRowIndexSQL has these numbers.
+// rowIndexFormat tells the row indexes of earlier releases apart, which stay in use.
 type rowIndexFormat int16
 
 const (
@@ -47,10 +47,12 @@ type rowIndexDescription struct {
 }
 
 // describeRowIndexSQL describes the row index of the table $1. It reads the table's size only with $2.
-const describeRowIndexSQL = `
-SELECT array_agg(attname::text), coalesce(max(CASE WHEN indnatts > 1 THEN 0
-		WHEN typoutput = 'int8out'::regproc AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0 THEN 2
-		WHEN typoutput = ANY ('{int2out,int4out,int8out,date_out,timestamp_out,timestamptz_out}'::regproc[]) THEN 1 END), 0),
+var describeRowIndexSQL = `
+SELECT array_agg(attname::text), coalesce(max(CASE WHEN indnatts > 1 THEN NULL
+		WHEN typoutput = 'int8out'::regproc AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0
+			THEN ` + fmt.Sprint(foldedHashRowIndex) + `
+		WHEN typoutput = ANY ('{int2out,int4out,int8out,date_out,timestamp_out,timestamptz_out}'::regproc[])
+			THEN ` + fmt.Sprint(hashOnlyRowIndex) + ` END), ` + fmt.Sprint(orderedRowIndex) + `),
 	CASE WHEN $2 THEN pg_table_size($1::oid) > 1 << 20 ELSE false END
 FROM pg_index, LATERAL (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid OFFSET 0) d,
 	LATERAL (SELECT * FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0) a,
