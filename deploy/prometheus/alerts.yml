@@ -106,3 +106,27 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} still has an operator's default for slipstream.max_staleness."
           action: When the outage is over, run slipstream default-staleness reset.
+
+  - name: slipstream-routers
+    rules:
+      - alert: SlipstreamRouterHasNoReplica
+        expr: slipstream_router_serving_replicas == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Router {{ $labels.instance }} reaches no fresh replica."
+          action: Run slipstream status for the reason.
+      - alert: SlipstreamRouterCannotHideFaults
+        expr: sum by (instance) (rate(slipstream_router_faults_total{action=~"fail|close"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Router {{ $labels.instance }} fails {{ $value | humanize }} requests a second."
+          action: Look at the label fault of slipstream_router_faults_total. For "unavailable", check the replicas and --pool-size.
+      - alert: SlipstreamRouterNearClientLimit
+        expr: slipstream_router_clients / slipstream_router_max_clients > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Router {{ $labels.instance }} has {{ $value | humanizePercentage }} of its --max-clients."
+          action: Raise --max-clients and the limit on open files, or add a router.

@@ -138,7 +138,9 @@ func FuzzConfigurationFile(f *testing.F) {
 
 func TestDeployedConfigurationFilesAreValid(t *testing.T) {
 	t.Parallel()
-	for _, role := range []string{"relay", "replica"} {
+	for role, required := range map[string][]string{
+		"relay": {"data-dir", "primary-file"}, "replica": {"data-dir", "primary-file"}, "router": {"relay", "token-file"},
+	} {
 		unit, err := os.ReadFile("../../deploy/systemd/slipstream-" + role + ".service")
 		if err != nil {
 			t.Fatal(err)
@@ -147,7 +149,7 @@ func TestDeployedConfigurationFilesAreValid(t *testing.T) {
 		commandLine, _, _ = strings.Cut(strings.ReplaceAll(commandLine, "/etc/slipstream", "../../deploy"), "\n")
 		command, err := parseSettings(nil, strings.Fields(commandLine)[1:]...)
 		if err == nil {
-			err = requireSettings(command, "data-dir", "primary-file")
+			err = requireSettings(command, required...)
 		}
 		if err != nil || command.Name() != role {
 			t.Errorf("the unit of a %s runs the command %s: %v", role, command.Name(), err)

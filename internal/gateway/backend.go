@@ -47,6 +47,8 @@ type request struct {
 	requirements *queryRequirements
 	// consume is optional, and receives the body of each DataRow or ParameterDescription before the group's first error.
 	consume func(body []byte)
+	// describes is optional, and gets the signature of a Describe's response.
+	describes *preparedStatement
 	// positionOffset is the number of characters before the statement in the client's query string.
 	positionOffset int
 	// A Parse or Close changes session.statements when it is queued. If it fails or is skipped,

@@ -23,7 +23,8 @@ type preparedStatement struct {
 	// isFromSQL is set if PREPARE created the statement. Text, if it is kept, is then what follows the name.
 	isFromSQL bool
 	// source is the Parse or Query message that created the statement, if the client is a router.
-	source string
+	source    string
+	signature signature
 }
 
 func (p *preparedStatement) getSize() int {

@@ -87,6 +87,9 @@ func (s *session) relayResponse(index int) int {
 		s.noteUncheckedResponse(size)
 	}
 	s.checkReports(index, responseType)
+	if pending.describes != nil {
+		pending.describes.signature.addResponse(responseType, body)
+	}
 	if pending.consume != nil && (responseType == 'D' || responseType == 't') {
 		message := make([]byte, 0, size)
 		if s.consumeResponse(size, func(piece []byte) { message = append(message, piece...) }) && !s.hasError {

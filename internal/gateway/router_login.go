@@ -28,8 +28,9 @@ type RouterConfig struct {
 // History is what the replica knows of the primary's history. It contains every snapshot that has been published so far.
 type History struct {
 	change.Lineage
-	// ReusedAt is when the replica noticed that the primary had lost commits of the same change.History, or zero.
-	ReusedAt snapshot.Instant
+	// DiscontinuedAt is when the log could not continue an earlier store with the same change.History, or zero.
+	// The primary may then have been restored, and have used the positions of lost commits again.
+	DiscontinuedAt snapshot.Instant
 }
 
 var errRouterDenied = &pgwire.Error{Code: pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection,

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
@@ -53,6 +52,8 @@ func (s *session) handleRouterMessage(message []byte) {
 		report := routerlink.Report{IsFlush: true, Failure: s.classifyFailure(), IsPinned: s.isPinned()}
 		s.clientOutput = report.AppendMessage(s.clientOutput)
 		s.flushClient()
+	case 'P':
+		s.handleRoutedParse(message)
 	default:
 		s.handleMessage(message)
 	}
@@ -81,8 +82,8 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	}
 	history := s.server.config.Routers.GetHistory()
 	err := history.CheckPosition(seen.History, seen.Position)
-	if err == nil && seen.History == history.History && history.ReusedAt != 0 && snapshot.Now().Sub(history.ReusedAt) < attach.SeenAge {
-		err = change.ErrRestored
+	if at := history.DiscontinuedAt; err == nil && seen.History == history.History && at != 0 && snapshot.Now().Sub(at) < attach.SeenAge {
+		err = errors.New("the replica has had to seed since then, as after a restore of the primary")
 	}
 	if err != nil {
 		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
@@ -90,7 +91,7 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 			return &snapshot.RefusedError{Reason: "it is not known to have what the session has read: " + err.Error()}
 		}
 		return &pgwire.Error{Code: routerlink.CodeHistoryLost, Hint: "Connect again.",
-			Message: "terminating connection because the primary has lost commits that the session may have read: " + err.Error()}
+			Message: "terminating connection because the primary may have lost commits that the session has read: " + err.Error()}
 	}
 	if publisher.GetStatus().Position >= seen.Position {
 		return nil
@@ -118,7 +119,14 @@ func (s *session) reportPosition() {
 	}
 }
 
-var typeCatalogWords = statement.AppendWords(nil, "pg_type regtype to_regtype")
+var (
+	typeCatalogWords = statement.AppendWords(nil, "pg_type regtype to_regtype")
+	oidWords         = statement.AppendWords(nil, "oid pg_class pg_attribute")
+)
+
+func containsAnyWord(words, candidates []statement.TokenHash) bool {
+	return slices.ContainsFunc(words, func(word statement.TokenHash) bool { return slices.Contains(candidates, word) })
+}
 
 // noteRoutedStatement precedes the execution of a forwarded statement, and reports whether it may run.
 func (s *session) noteRoutedStatement(next *statement.Statement, assignments []statement.Assignment) bool {
@@ -127,11 +135,8 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	if next.Kind != statement.Query {
 		return true
 	}
-	if next.ReadsSystemRelation || next.HasEffects {
-		r.hasReadCatalog = r.hasReadCatalog || next.ReadsSystemRelation
-		r.hasReadTypes = r.hasReadTypes ||
-			slices.ContainsFunc(next.Words, func(word statement.TokenHash) bool { return slices.Contains(typeCatalogWords, word) })
-	}
+	r.hasReadCatalog = r.hasReadCatalog || (next.ReadsSystemRelation || next.HasEffects) && containsAnyWord(next.Words, oidWords)
+	r.hasReadTypes = r.hasReadTypes || containsAnyWord(next.Words, typeCatalogWords)
 	found := s.block.Load().latestEffects
 	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
 }
@@ -172,6 +177,7 @@ func (s *session) reportToRouter() {
 		changed := routerlink.StatementChange{Name: name}
 		delete(r.statementsWithoutSource, name)
 		if prepared := s.statements.entries[name]; prepared != nil {
+			changed.Signature = prepared.signature.getHash()
 			if changed.Source = prepared.source; changed.Source == "" {
 				addToSet(&r.statementsWithoutSource, name)
 			}

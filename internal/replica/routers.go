@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
+	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/snapshot"
 )
@@ -27,7 +27,7 @@ type historyTracker struct {
 	current atomic.Pointer[gateway.History] // written under mutex
 
 	mutex sync.Mutex
-	// lostHistory is the history whose commits the latest seed for change.ErrHistory has discarded, at lostAt.
+	// lostHistory is that of the latest store that the log could not continue, at lostAt.
 	lostHistory change.History
 	lostAt      snapshot.Instant
 }
@@ -51,13 +51,13 @@ func (h *historyTracker) setLineage(lineage change.Lineage) {
 	defer h.mutex.Unlock()
 	next := &gateway.History{Lineage: lineage}
 	if lineage.History == h.lostHistory {
-		next.ReusedAt = h.lostAt
+		next.DiscontinuedAt = h.lostAt
 	}
 	h.current.Store(next)
 }
 
 func (h *historyTracker) noteSeed(cause error) {
-	if !errors.Is(cause, change.ErrHistory) {
+	if !relay.NeedsSeed(cause) { // A restore of the primary can show as a gap.
 		return
 	}
 	lineage := h.getHistory().Lineage

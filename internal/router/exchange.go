@@ -76,11 +76,16 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 
 func (e *exchange) write(messages []byte) error {
 	c := e.connection
-	if len(messages) > 2*maxRequestSize { // It can block, and a deadline would corrupt a TLS connection anyway.
+	if len(messages) > 2*maxRequestSize { // The write can block. A deadline ends it for good, so the replica gets more time than for a read.
+		finished := make(chan struct{})
+		defer close(finished)
 		defer context.AfterFunc(c.replica.getAnsweringContext(), func() {
-			_ = c.socket.SetWriteDeadline(time.Now().Add(silentIntervals * probeInterval))
+			select {
+			case <-finished:
+			case <-time.After(silentIntervals * probeInterval):
+				_ = c.socket.SetWriteDeadline(time.Unix(1, 0))
+			}
 		})()
-		_ = c.socket.SetWriteDeadline(time.Time{})
 	}
 	if _, err := c.conn.Write(messages); errors.Is(err, os.ErrDeadlineExceeded) {
 		return &fault{kind: routing.FaultLost, cause: err}
@@ -203,8 +208,7 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 	lost := &fault{kind: e.getLossKind(), cause: fatal}
 	switch code := fatal.getField('C'); {
 	case code == routerlink.CodeHistoryLost:
-		e.session.server.metrics.lostHistories.Inc()
-		return fatal
+		lost.kind = routing.FaultHistory
 	case e.isAttaching && code == pgerrcode.SnapshotTooOld:
 		lost.kind = routing.FaultBehind
 	case e.isAttaching: // It was meant for the connection's previous session.
@@ -214,7 +218,8 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 		lost.kind = routing.FaultStoreLost
 	case code == pgerrcode.AdminShutdown && fatal.getField('R') == "ProcessInterrupts":
 		time.Sleep(terminationDelay)
-		if state := e.session.server.fleet.view.Load().states.Find(e.connection.replica.id); state != nil && state.IsServing {
+		r := e.connection.replica
+		if state := e.session.server.fleet.view.Load().states.Find(r.id); state == nil || state.IsServing || r.getAnsweringContext().Err() != nil {
 			return fatal
 		}
 	case !isConnectionLoss(code):

@@ -327,6 +327,7 @@ func (s *connectionSet) removeIdle(c *connection) {
 	s.unlinkIdle(c)
 	c.close()
 	s.freeSlot(c.partition)
+	c.conn, c.reader, c.state, c.owner = nil, pgwire.MessageReader{}, sessionState{}, nil // An idle session can still refer to c.
 }
 
 func (s *connectionSet) takeSlot(p *pool) {

@@ -57,6 +57,9 @@ func (s *session) serveRequest() error {
 		case routing.ActionFail:
 			return s.failGroup(s.explainFault(failed, refusal))
 		case routing.ActionClose:
+			if failed.kind == routing.FaultHistory {
+				return failed.cause
+			}
 			return &pgwire.Error{Code: pgerrcode.AdminShutdown, Hint: "Connect again.", Message: fmt.Sprintf(
 				"terminating connection because the session has state that cannot move to another replica: %v", failed.cause)}
 		}

@@ -2,7 +2,6 @@ package router
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"slipstream/internal/pgwire"
@@ -37,50 +36,62 @@ func (s *session) restoreState() error {
 			return cause
 		}
 	}
-	var closings []byte
-	for name, source := range c.state.statements {
-		if s.state.statements[name] != source {
-			closings = pgwire.AppendMessage(closings, 'C', "S", name, pgwire.Terminator)
+	for {
+		messages, names := s.formatStatementRequest()
+		if messages == nil {
+			return nil
 		}
-	}
-	var missingNames []string
-	for name, source := range s.state.statements {
-		if c.state.statements[name] != source {
-			missingNames = append(missingNames, name)
-		}
-	}
-	for len(closings) > 0 || len(missingNames) > 0 {
-		messages, sentCount := s.appendStatements(closings, missingNames)
+		previousCount := len(c.state.statements)
 		refusal, err := run(messages)
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(missingNames[:sentCount], func(name string) bool { return c.state.statements[name] != s.state.statements[name] })
-		switch {
-		case refusal != nil && (len(closings) > 0 || index < 0):
-			return &fault{kind: routing.FaultLost, cause: refusal}
-		case refusal != nil: // It could not be executed either, as after a DROP TABLE. Drivers prepare a missing statement again.
-			s.state.setStatement(missingNames[index], "")
-			sentCount = index + 1
+		// A statement that is invalid or has other types by now would fail on its own connection too. Drivers prepare a missing one again.
+		hasDropped := false
+		for _, name := range names {
+			if restored, exists := c.state.statements[name]; restored != s.state.statements[name] {
+				s.state.setStatement(name, routerlink.Definition{})
+				if hasDropped = true; !exists {
+					break // The gateway has skipped the rest.
+				}
+			}
 		}
-		closings, missingNames = nil, missingNames[sentCount:]
+		if !hasDropped && (refusal != nil || len(c.state.statements) == previousCount) {
+			return &fault{kind: routing.FaultLost, cause: errors.New("the replica could not restore the prepared statements")}
+		}
 	}
-	return nil
 }
 
-// appendStatements returns one request: the closings if there are any, and otherwise the sources of the first count names.
-func (s *session) appendStatements(closings []byte, names []string) (messages []byte, count int) {
-	messages = closings
-	for ; len(closings) == 0 && count < len(names) && len(messages) < maxRequestSize; count++ {
-		source := s.state.statements[names[count]].Value()
-		if source[0] == 'Q' && count == 0 {
-			return []byte(source), 1
-		} else if source[0] == 'Q' {
+// formatStatementRequest returns the next request that brings the connection's statements closer to the session's, and
+// the names that it prepares. It returns nil once they are equal.
+func (s *session) formatStatementRequest() (messages []byte, names []string) {
+	present, target := s.connection.state.statements, s.state.statements
+	for name, definition := range present {
+		if target[name] != definition && len(messages) < maxRequestSize {
+			messages = pgwire.AppendMessage(messages, 'C', "S", name, pgwire.Terminator)
+		}
+	}
+	if messages != nil {
+		return pgwire.AppendMessage(messages, 'S'), nil
+	}
+	var lastQueryName string
+	for name, definition := range target {
+		if present[name] == definition {
+			continue
+		}
+		if source := definition.Value().Source; source[0] == 'Q' {
+			lastQueryName = name
+		} else if messages, names = append(messages, source...), append(names, name); len(messages) >= maxRequestSize {
 			break
 		}
-		messages = append(messages, source...)
 	}
-	return pgwire.AppendMessage(messages, 'S'), count
+	switch {
+	case messages != nil:
+		return pgwire.AppendMessage(messages, 'S'), names
+	case lastQueryName != "":
+		return []byte(target[lastQueryName].Value().Source), []string{lastQueryName}
+	}
+	return nil, nil
 }
 
 // runHiddenRequest returns the error of a request that any replica would give. Any other error is a fault.

@@ -52,7 +52,7 @@ const (
 	// maxRefusals bounds the connections beyond MaxClients, which get an error or carry a cancel request.
 	maxRefusals = 1024
 	// maxAuthentications stays below the connections that a gateway accepts beyond its sessions.
-	maxAuthentications = 256
+	maxAuthentications = 768
 	// firstProcessID is above Linux's largest one, so a client's identifier is never that of a backend.
 	firstProcessID = 1 << 23
 )

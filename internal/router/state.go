@@ -19,8 +19,7 @@ var hashSeed = maphash.MakeSeed()
 type sessionState struct {
 	settings     unique.Handle[routerlink.Settings]
 	maxStaleness time.Duration
-	// statements has the message that creates each one.
-	statements map[string]unique.Handle[string]
+	statements   map[string]unique.Handle[routerlink.Definition]
 	// hash is equal for equal states. It only selects a connection, whose state is then compared.
 	hash uint64
 }
@@ -31,7 +30,7 @@ func (s *sessionState) apply(report *routerlink.Report) {
 		s.maxStaleness = report.MaxStaleness
 	}
 	for _, changed := range report.Statements {
-		s.setStatement(changed.Name, changed.Source)
+		s.setStatement(changed.Name, changed.Definition)
 	}
 }
 
@@ -42,19 +41,19 @@ func (s *sessionState) setSettings(settings unique.Handle[routerlink.Settings]) 
 	s.settings, s.hash = settings, s.hash+maphash.String(hashSeed, string(settings.Value()))
 }
 
-// setStatement removes the statement if source is empty.
-func (s *sessionState) setStatement(name, source string) {
+// setStatement removes the statement if definition is zero.
+func (s *sessionState) setStatement(name string, definition routerlink.Definition) {
 	if previous, exists := s.statements[name]; exists {
-		s.hash -= maphash.String(hashSeed, previous.Value())
+		s.hash -= maphash.Comparable(hashSeed, previous.Value())
 		delete(s.statements, name)
 	}
-	if source == "" {
+	if definition.Source == "" {
 		return
 	}
 	if s.statements == nil {
-		s.statements = map[string]unique.Handle[string]{}
+		s.statements = map[string]unique.Handle[routerlink.Definition]{}
 	}
-	s.statements[name], s.hash = unique.Make(source), s.hash+maphash.String(hashSeed, source)
+	s.statements[name], s.hash = unique.Make(definition), s.hash+maphash.Comparable(hashSeed, definition)
 }
 
 // canReplace reports whether a connection with the state other can get this one. No command removes a placeholder.

@@ -69,8 +69,8 @@ func (s *server) checkReady(runCtx context.Context) error {
 const metricPrefix = "slipstream_router_"
 
 type metrics struct {
-	faults                                                         *prometheus.CounterVec
-	openedConnections, restorations, refusedClients, lostHistories prometheus.Counter
+	faults                                          *prometheus.CounterVec
+	openedConnections, restorations, refusedClients prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -83,7 +83,6 @@ func newMetrics() metrics {
 		openedConnections: newCounter("opened_connections_total", "Logins on replicas."),
 		restorations:      newCounter("restorations_total", "Requests that gave a connection the settings or prepared statements of a session."),
 		refusedClients:    newCounter("refused_clients_total", "Clients that exceeded --max-clients."),
-		lostHistories:     newCounter("lost_histories_total", "Sessions that ended because the primary had lost what they had read."),
 	}
 	for _, action := range []routing.Action{routing.ActionReplay, routing.ActionInterrupt, routing.ActionFail, routing.ActionClose} {
 		m.faults.WithLabelValues(routing.FaultLost.String(), action.String()) // A rate needs the sample before the first event.
@@ -93,7 +92,7 @@ func newMetrics() metrics {
 
 func (s *server) newRegistry() *prometheus.Registry {
 	registry, m := prometheus.NewRegistry(), &s.metrics
-	registry.MustRegister(m.faults, m.openedConnections, m.restorations, m.refusedClients, m.lostHistories, statusCollector{s})
+	registry.MustRegister(m.faults, m.openedConnections, m.restorations, m.refusedClients, statusCollector{s})
 	return registry
 }
 
@@ -111,11 +110,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	send("clients", "Connected clients.", prometheus.GaugeValue, float64(status.Clients))
 	send("max_clients", "The value of --max-clients.", prometheus.GaugeValue, float64(c.server.config.MaxClients))
 	send("pinned_clients", "Idle clients that keep a connection.", prometheus.GaugeValue, float64(status.PinnedClients))
+	servingCount := 0.0
 	for _, route := range status.Replicas {
 		labels = prometheus.Labels{"replica": route.Address}
 		isServing := 0.0
 		if route.State == admin.RouteServing {
-			isServing = 1
+			isServing, servingCount = 1, servingCount+1
 		}
 		send("replica_serving", "1 if the replica answers and is fresh.", prometheus.GaugeValue, isServing)
 		send("replica_round_trip_seconds", "The recent minimum of the probes' round trips.", prometheus.GaugeValue, route.RoundTripSeconds)
@@ -124,4 +124,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		send("waiting_clients", "Clients that wait for one of them.", prometheus.GaugeValue, float64(route.WaitingClients))
 		send("transactions_total", "Transactions that the replica has answered.", prometheus.CounterValue, float64(route.Transactions))
 	}
+	labels = nil
+	send("serving_replicas", "Replicas that answer and are fresh.", prometheus.GaugeValue, servingCount)
 }

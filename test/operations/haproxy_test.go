@@ -24,28 +24,28 @@ type balancer struct {
 	dsn, monitorURL string
 }
 
-func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
+func startBalancer(t *testing.T, nodes []*cluster.Node) *balancer {
 	t.Helper()
 	address, monitorAddress := fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t)), fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t))
 	var servers string
-	for _, node := range c.Replicas {
+	for _, node := range nodes {
 		_, adminPort, _ := net.SplitHostPort(node.AdminAddress)
 		servers += fmt.Sprintf("    server %s %s port %s\n", node.Name, node.ListenAddress, adminPort)
 	}
 	config := regexp.MustCompile(`(?m)(^ +server .*\n)+`).ReplaceAllString(readDeployFile(t, "haproxy.cfg"), servers)
 	config = regexp.MustCompile(`bind .*`).ReplaceAllString(config, "bind "+address)
-	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
+	// The monitor answers 200 while both servers are up, which tells the test what HAProxy believes.
 	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
 	testsupport.StartProgram(t, exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config)))
-	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
+	b := &balancer{dsn: strings.Replace(nodes[0].DSN(), nodes[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
 	b.waitForServers(t, true)
 	return b
 }
 
 func (b *balancer) waitForServers(t *testing.T, areBothUp bool) {
 	t.Helper()
-	pgtest.WaitUntil(t, fmt.Sprint("HAProxy's view of both replicas being up is ", areBothUp), func() bool {
+	pgtest.WaitUntil(t, fmt.Sprint("HAProxy's view of both servers being up is ", areBothUp), func() bool {
 		return (admin.CheckReady(t.Context(), b.monitorURL) == nil) == areBothUp
 	})
 }
@@ -71,7 +71,7 @@ func TestHAProxy(t *testing.T) {
 		}
 	}})
 	writes := startWrites(t, c, transferSQL)
-	b := startBalancer(t, c)
+	b := startBalancer(t, c.Replicas)
 	waitUntilStale := func(t *testing.T, node *cluster.Node) {
 		pgtest.WaitUntil(t, node.Name+" is stale", func() bool { return admin.CheckReady(t.Context(), node.AdminURL()) != nil })
 	}
@@ -116,6 +116,22 @@ func TestHAProxy(t *testing.T) {
 			t.Errorf("a read that accepts any staleness failed: %v", err)
 		}
 	})
+}
+
+func TestHAProxyBeforeRouters(t *testing.T) {
+	requirePrograms(t, "haproxy")
+	c := clustertest.Start(t, clustertest.Options{RouterCount: 2, Fixture: accountFixture})
+	b := startBalancer(t, c.Routers)
+	reads := startRepeater(t, b.read)
+	for _, node := range c.Routers {
+		reads.waitForMore(t, 10)
+		testsupport.RequireNoError(t, node.Restart())
+		c.AwaitReady(t)
+		b.waitForServers(t, true)
+	}
+	reads.waitForMore(t, 10)
+	pgtest.WaitUntil(t, "the status lists the routers", func() bool { return len(c.GetReplicaStatus(t, 0).RouterURLs) == 2 })
+	expectOutput(t, []string{"status", "--admin-url", c.Relays[0].AdminURL()}, 0, c.Routers[1].ListenAddress)
 }
 
 // pausableLink forwards TCP connections, except while gate is locked.

@@ -36,8 +36,8 @@ func startPrometheus(t *testing.T, c *clustertest.Cluster) *prometheus {
 	config := fmt.Sprintf(`
 global: {scrape_interval: 250ms, evaluation_interval: 250ms}
 rule_files: [%q]
-scrape_configs: [{job_name: slipstream, static_configs: [{targets: [%q, %q]}]}]`,
-		testsupport.WriteFile(t, "alerts.yml", rules), c.Relays[0].AdminAddress, c.Replicas[0].AdminAddress)
+scrape_configs: [{job_name: slipstream, static_configs: [{targets: [%q, %q, %q]}]}]`,
+		testsupport.WriteFile(t, "alerts.yml", rules), c.Relays[0].AdminAddress, c.Replicas[0].AdminAddress, c.Routers[0].AdminAddress)
 	address := fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t))
 	testsupport.StartProgram(t, exec.Command("prometheus", "--log.level=warn", "--web.listen-address", address,
 		"--config.file", testsupport.WriteFile(t, "prometheus.yml", config), "--storage.tsdb.path", t.TempDir()))
@@ -91,8 +91,8 @@ func (p *prometheus) listDashboardExpressions() (expressions []string) {
 			instances = p.queryLabel(match[1], match[2])
 		}
 	}
-	if len(instances) != 2 {
-		t.Fatalf("the dashboard's variable lists the instances %q, expected the relay and the replica", instances)
+	if len(instances) != 3 {
+		t.Fatalf("the dashboard's variable lists the instances %q, expected the relay, the replica and the router", instances)
 	}
 	variables := strings.NewReplacer("$instance", "("+strings.ReplaceAll(strings.Join(instances, "|"), ".", `\\.`)+")", "$__rate_interval", "1m")
 	for _, panel := range dashboard.Panels {
@@ -109,10 +109,11 @@ func (p *prometheus) listDashboardExpressions() (expressions []string) {
 func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "prometheus", "promtool")
-	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, PrimarySettings: map[string]string{"max_slot_wal_keep_size": "128MB"}})
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, RouterCount: 1,
+		PrimarySettings: map[string]string{"max_slot_wal_keep_size": "128MB"}})
 	relay, replica, p := c.Relays[0], c.Replicas[0], startPrometheus(t, c)
 	pgtest.WaitUntil(t, "a healthy cluster has no alert", func() bool {
-		return len(p.queryLabel("count_over_time(up[1m]) > 3", "instance")) == 2 && len(p.listAlerts()) == 0
+		return len(p.queryLabel("count_over_time(up[1m]) > 3", "instance")) == 3 && len(p.listAlerts()) == 0
 	})
 
 	reader := c.ConnectReplica(t, 0)
@@ -154,7 +155,7 @@ func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 	expectOutput(t, []string{"default-staleness", "reset", "--admin-url", replica.AdminURL()}, 0, "built-in")
 
 	relay.Kill()
-	p.waitForAlerts("NodeDown", "ReplicaStale", "NoReplicaServing")
+	p.waitForAlerts("NodeDown", "ReplicaStale", "NoReplicaServing", "RouterHasNoReplica")
 	c.ExecPrimary(t, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 	testsupport.RequireNoError(t, relay.Start())
 	p.waitForAlerts("RelayLogRestarted")

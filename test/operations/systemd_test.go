@@ -15,7 +15,7 @@ import (
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "systemd-analyze")
-	for _, name := range []string{"slipstream-relay.service", "slipstream-replica.service"} {
+	for _, name := range []string{"slipstream-relay.service", "slipstream-replica.service", "slipstream-router.service"} {
 		unit := strings.ReplaceAll(readDeployFile(t, "systemd/"+name), "/usr/local/bin/slipstream", clustertest.BuildExecutable(t))
 		// An unknown key or an invalid value is only a warning.
 		if output := testsupport.RunProgram(t, exec.Command("systemd-analyze", "verify", testsupport.WriteFile(t, name, unit))); strings.Contains(output, name) {

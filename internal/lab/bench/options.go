@@ -58,6 +58,7 @@ type Options struct {
 
 	ReplicaCount     int               `json:"replicas"`
 	RelayCount       int               `json:"relays"`
+	RouterCount      int               `json:"routers,omitempty"`
 	Source           string            `json:"source"`
 	StoreMedium      storefiles.Kind   `json:"store_medium"`
 	Peers            []string          `json:"peers"`

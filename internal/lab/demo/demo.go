@@ -33,7 +33,7 @@ func NewOptions(machine Machine) (bench.Options, error) {
 		return bench.Options{}, err
 	}
 	scale := min(float64(machine.CPUCount)/32, float64(machine.MemoryBytes)/(48<<30), 1)
-	options.Scenario = bench.DefaultScenario
+	options.Scenario, options.RouterCount = bench.DefaultScenario, 1
 	options.ReplicaCount = max(2, int(float64(options.ReplicaCount)*scale))
 	scale = min(scale, float64(machine.FreeDiskBytes)/float64(options.Dataset.ShipmentCount*diskBytesPerShipment*int64(options.ReplicaCount+1)))
 	options.BookingRate = max(500, float64(int(options.BookingRate*scale/500)*500))
@@ -58,13 +58,13 @@ type Display struct {
 // Run runs the demo. It returns an error unless every answer was right and every replica ended equal to the primary.
 func Run(ctx context.Context, options bench.Options, display Display) error {
 	output := display.Output
-	fmt.Fprintf(output, "Starting a primary, a relay and %d replicas. The load is %.0f bookings/s and one transaction that reprices %d shipments.\n",
+	fmt.Fprintf(output, "Starting a primary, a relay, a router and %d replicas. The load is %.0f bookings/s and one transaction that reprices %d shipments.\n",
 		options.ReplicaCount, options.BookingRate, options.Dataset.ShipmentCount)
 	view := &liveView{Display: display}
 	result, err := bench.Run(ctx, options, bench.Observer{
 		Logger: slog.New(messageHandler{slog.NewTextHandler(view, nil), view}),
 		OnReady: func(manifest cluster.Manifest) {
-			fmt.Fprintf(view, "\nTry a replica from another terminal (--hold keeps the cluster after the run):\n  psql '%s' -c 'SELECT count(*), slipstream.position() FROM freight.booking'\n\n", manifest.Replicas[0].DSN)
+			fmt.Fprintf(view, "\nRead through the router from another terminal (--hold keeps the cluster after the run):\n  psql '%s' -c 'SELECT count(*), slipstream.position() FROM freight.booking'\n\n", manifest.Routers[0].DSN)
 		},
 		OnProgress: view.draw,
 		OnResult: func(result *bench.Result) {

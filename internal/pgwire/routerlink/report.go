@@ -49,8 +49,16 @@ type Report struct {
 // StatementChange creates, replaces or removes a named prepared statement.
 type StatementChange struct {
 	Name string
-	// Source is the Parse or Query message that creates the statement. It is empty for a removal.
+	// Definition is zero for a removal.
+	Definition
+}
+
+// Definition is equal for two prepared statements that a client cannot tell apart.
+type Definition struct {
+	// Source is the Parse or Query message that creates the statement.
 	Source string
+	// Signature is a hash of the types of its parameters and results.
+	Signature uint64
 }
 
 // AppendMessage appends TypeReport.
@@ -61,7 +69,7 @@ func (r *Report) AppendMessage(output []byte) []byte {
 		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
 	}
 	for _, changed := range r.Statements {
-		message = appendStrings(message, changed.Name, changed.Source)
+		message = binary.BigEndian.AppendUint64(appendStrings(message, changed.Name, changed.Source), changed.Signature)
 	}
 	return finishMessage(message, len(output))
 }
@@ -74,7 +82,7 @@ func ReadReport(fields *pgwire.FieldReader) Report {
 		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
 	}
 	for len(fields.Rest) > 0 {
-		r.Statements = append(r.Statements, StatementChange{Name: readString(fields), Source: readString(fields)})
+		r.Statements = append(r.Statements, StatementChange{readString(fields), Definition{readString(fields), readUint64(fields)}})
 	}
 	fields.IsMalformed = fields.IsMalformed || r.Failure >= FailureCount
 	return r

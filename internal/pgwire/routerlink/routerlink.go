@@ -39,7 +39,7 @@ const (
 	TypeExternalEffect = 'x'
 )
 
-// CodeHistoryLost is the SQLSTATE that answers an Attach whose position the primary has lost.
+// CodeHistoryLost is the SQLSTATE that answers an Attach whose position the replica cannot find in the primary's history.
 const CodeHistoryLost = "08007"
 
 // Purpose is what a router wants from a connection.

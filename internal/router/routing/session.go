@@ -27,6 +27,8 @@ const (
 	FaultExpired
 	// FaultBehind is FaultLost because the replica has not reached Seen in time.
 	FaultBehind
+	// FaultHistory is FaultLost because the replica cannot find Seen in the primary's history.
+	FaultHistory
 	// FaultMismatch means that a replay has given other responses than the client has received.
 	FaultMismatch
 	// FaultUnavailable means that no replica has provided a connection in time.
@@ -35,7 +37,7 @@ const (
 )
 
 var faultNames = [faultCount]string{
-	"stale", "conflict", "missing", "silent", "waiting", "lost", "store_lost", "expired", "behind", "mismatch", "unavailable"}
+	"stale", "conflict", "missing", "silent", "waiting", "lost", "store_lost", "expired", "behind", "history", "mismatch", "unavailable"}
 
 func (f Fault) String() string { return faultNames[f] }
 
@@ -219,6 +221,13 @@ func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budg
 			return ActionReplay
 		}
 		return s.giveUp(true)
+	case FaultHistory: // A replica that has not had to seed may know better.
+		s.Exclude(s.Replica)
+		if _, bestRank := s.findBestNow(fleet); !canReplay || bestRank >= rankStale || !budget.takeToken(fault, now) {
+			return ActionClose
+		}
+		s.request.refusers = append(s.request.refusers, s.Replica)
+		return ActionReplay
 	default:
 		if isBound {
 			return ActionClose

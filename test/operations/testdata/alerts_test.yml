@@ -179,3 +179,19 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="SlipstreamStalenessOverrideActive", alertstate="firing"})
         eval_time: 61m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
+
+  - name: a router has no replica, fails requests, or is nearly full
+    interval: 15s
+    input_series:
+      - {series: 'slipstream_router_serving_replicas{instance="a"}', values: '0x60'}
+      - {series: 'slipstream_router_serving_replicas{instance="b"}', values: '1x60'}
+      - {series: 'slipstream_router_faults_total{instance="a", action="fail"}', values: '0+30x60'}
+      - {series: 'slipstream_router_faults_total{instance="b", action="replay"}', values: '0+30x60'}
+      - {series: 'slipstream_router_clients{instance="a"}', values: '95x60'}
+      - {series: 'slipstream_router_clients{instance="b"}', values: '50x60'}
+      - {series: 'slipstream_router_max_clients{instance="a"}', values: '100x60'}
+      - {series: 'slipstream_router_max_clients{instance="b"}', values: '100x60'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname=~"SlipstreamRouter.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="a"}', value: 3}]

@@ -1,0 +1,84 @@
+package router
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"slipstream/internal/pgwire/routerlink"
+)
+
+// TestPoolModel runs random clients of several pools against one connectionSet.
+func TestPoolModel(t *testing.T) {
+	type client struct {
+		claim      claim
+		state      sessionState
+		isQueued   bool
+		connection *connection
+	}
+	for seed := range uint64(300) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(0, 0)
+		set, pools, clients := &connectionSet{limit: 1 + random.IntN(4)}, []*pool{{}, {}, {}}, make([]client, 8)
+		for index := range clients {
+			c := &clients[index]
+			settings := [][]routerlink.Setting{nil, {{Name: "a"}}, {{Name: "app.b", IsPlaceholder: true}}}[random.IntN(3)]
+			c.state.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings(settings)})
+			c.claim.pool = pools[random.IntN(len(pools))]
+			c.claim.pool.sessionCount.Add(1)
+		}
+		accept := func(c *client, granted *connection) {
+			if c.isQueued = false; granted == nil {
+				socket, _ := net.Pipe()
+				granted = &connection{socket: socket, conn: socket}
+				set.adopt(granted, c.claim.pool, now)
+			} else if c.claim.state == nil || granted.conn == nil || granted.partition.pool != c.claim.pool || !c.state.canReplace(&granted.state) ||
+				granted.privateState != nil && granted.privateState != &c.state ||
+				slices.ContainsFunc(clients, func(other client) bool { return other.connection == granted }) {
+				t.Fatalf("seed %d: a client has got a connection that is closed, in use, or not meant for it", seed)
+			}
+			if granted.state, c.connection = c.state, granted; random.IntN(10) == 0 {
+				granted.privateState = &c.state
+			}
+		}
+		for range 300 {
+			now = now.Add(time.Duration(random.IntN(40)) * time.Millisecond)
+			switch c, isRare := &clients[random.IntN(len(clients))], random.IntN(6) == 0; {
+			case c.isQueued && isRare:
+				set.withdraw(&c.claim)
+				c.isQueued = false
+			case c.isQueued:
+			case c.connection != nil && isRare:
+				set.discard(c.connection)
+				c.connection = nil
+			case c.connection != nil:
+				set.release(c.connection, now)
+				c.claim.preferred, c.connection = c.connection, nil
+			default:
+				if c.claim = (claim{pool: c.claim.pool, preferred: c.claim.preferred, mayOpen: true}); !isRare {
+					c.claim.state = &c.state
+				}
+				granted, isGranted := set.acquire(&c.claim, now)
+				if c.isQueued = true; isGranted {
+					accept(c, granted)
+				}
+			}
+			heldCount := 0
+			for index := range clients {
+				c := &clients[index]
+				if c.isQueued && len(c.claim.granted) > 0 {
+					accept(c, <-c.claim.granted)
+				}
+				if c.connection != nil {
+					heldCount++
+				}
+			}
+			if set.slotCount > set.limit || set.slotCount != heldCount+set.idle.Len() || len(set.active) != heldCount ||
+				set.waiters.Len() > 0 && heldCount < set.limit {
+				t.Fatalf("seed %d: %d slots of %d, %d held, %d active, %d idle, %d waiters",
+					seed, set.slotCount, set.limit, heldCount, len(set.active), set.idle.Len(), set.waiters.Len())
+			}
+		}
+	}
+}
