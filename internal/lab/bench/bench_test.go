@@ -214,3 +214,14 @@ func TestEveryScenarioIsValid(t *testing.T) {
 		}
 	}
 }
+
+func TestProductionSchemaWithPostGISStaysOnTheWALDecoder(t *testing.T) {
+	t.Parallel()
+	pgtest.Start(t, nil).RequireExtensions(t, "postgis", "vector")
+	options := newSmallOptions(t, "production-schema")
+	options.Peers = nil
+	result := runScenario(t, options, Observer{})
+	if requireVerified(t, result, 1); result.Source != "wal" {
+		t.Errorf("the source is %s, expected wal", result.Source)
+	}
+}

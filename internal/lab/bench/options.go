@@ -143,6 +143,9 @@ var Scenarios = []Scenario{
 		o.BookingRate, o.Dataset = 2000, workload.Dataset{ShipmentCount: 200_000, CustomerCount: 20_000, DocumentBytes: 8192}
 	}, (*run).measureLoad},
 	{"uuid-keys", "random uuid primary keys", func(o *Options) { o.Dataset.UUIDKeys = true }, (*run).measureLoad},
+	{"production-schema", "a geography under GiST, a vector, an append-only log and a keyless join table", func(o *Options) {
+		o.Dataset.ProductionSchema, o.Peers = true, []string{SystemStandbyFeedback}
+	}, (*run).measureLoad},
 	{"many-tables", "the bookings spread over 200 tables", func(o *Options) { o.Dataset.PartitionCount = 100 }, (*run).measureLoad},
 	{"kill-replica", "SIGKILL of a replica late in the rebill", func(o *Options) { o.Kill = KillReplica }, (*run).measureLoad},
 	{"kill-relay", "SIGKILL of the active one of 2 relays late in the rebill", func(o *Options) { o.Kill, o.RelayCount = KillRelay, 2 }, (*run).measureLoad},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,15 @@ const bookingSQL = `
 	UPDATE freight.customer SET booking_count = booking_count + 1, balance_cents = balance_cents + $3, last_booking_number = (SELECT number FROM event)
 	WHERE id = $2`
 
+// productionBookingSQL also writes the keyless tables of productionSchemaSQL. Every tenth booking removes the tag of an earlier one.
+var productionBookingSQL = strings.Replace(bookingSQL, "), event AS (", `), logged AS (
+		INSERT INTO freight.event_log SELECT now(), number, 'booked' FROM booking
+	), tagged AS (
+		INSERT INTO freight.booking_tag SELECT number, number % 50 FROM booking
+	), untagged AS (
+		DELETE FROM freight.booking_tag WHERE $1::bigint % 10 = 0 AND booking_number = $1 - 1000
+	), event AS (`, 1)
+
 var portCodes = []string{"NLRTM", "DEHAM", "BEANR", "SGSIN", "CNSHA", "USLAX", "USNYC", "AEJEA", "KRPUS", "BRSSZ", "GBFXT", "ESVLC"}
 
 // Bookings describes a stream of bookings. They commit with synchronous_commit=off.
@@ -66,6 +76,9 @@ func (w *Workload) RunBookings(ctx context.Context, dsn string, bookings Booking
 	for index := range writerCount + 1 {
 		share := (1 - w.contendedShare) / float64(writerCount)
 		writer := bookingWriter{index: index, drawCustomer: w.drawCustomer, document: make([]byte, w.DocumentBytes), committed: bookings.Committed}
+		if writer.statement = bookingSQL; w.ProductionSchema {
+			writer.statement = productionBookingSQL
+		}
 		if index == 0 {
 			share, writer.drawCustomer = w.contendedShare, w.drawContendedCustomer
 		}
@@ -88,6 +101,7 @@ func (w *Workload) RunBookings(ctx context.Context, dsn string, bookings Booking
 
 // bookingWriter pipelines bookings on one connection. Each ends with a Sync and so is its own transaction.
 type bookingWriter struct {
+	statement    string
 	index        int
 	rate         float64
 	limit        int64
@@ -165,7 +179,7 @@ func (b *bookingWriter) prepare(ctx context.Context, conn *pgx.Conn) error {
 	if len(b.document) > 0 {
 		b.bind.Parameters[4] = b.document
 	}
-	_, err := conn.Prepare(ctx, "book", bookingSQL)
+	_, err := conn.Prepare(ctx, "book", b.statement)
 	return err
 }
 

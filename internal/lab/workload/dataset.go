@@ -37,6 +37,8 @@ type Dataset struct {
 	PartitionCount int `json:"partitions"`
 	// DocumentBytes, if not zero, is the size of an incompressible value in each booking, customer and shipment.
 	DocumentBytes int `json:"document_bytes"`
+	// ProductionSchema adds productionSchemaSQL, which needs PostGIS and pgvector.
+	ProductionSchema bool `json:"production_schema,omitempty"`
 }
 
 // Validate returns an error that names the first invalid field.
@@ -98,6 +100,17 @@ func (d Dataset) getKeyColumn() string {
 	return "number"
 }
 
+// productionSchemaSQL gives each booking a geography under GiST and a vector,
+// and adds two tables without a key: an append-only log and a join table.
+const productionSchemaSQL = `
+	CREATE EXTENSION IF NOT EXISTS postgis; CREATE EXTENSION IF NOT EXISTS vector;
+	ALTER TABLE freight.booking ADD pickup geography(Point) DEFAULT ST_MakePoint(360 * random() - 180, 140 * random() - 70),
+		ADD embedding vector(8) DEFAULT ARRAY[random(), random(), random(), random(), random(), random(), random(), random()];
+	CREATE INDEX ON freight.booking USING gist (pickup);
+	CREATE TABLE freight.event_log (logged_at timestamptz NOT NULL, booking_number bigint NOT NULL, message text NOT NULL);
+	CREATE TABLE freight.booking_tag (booking_number bigint NOT NULL, tag integer NOT NULL);
+	CREATE INDEX ON freight.booking_tag (booking_number);`
+
 // getTableSQL creates every table, and every index but those of the shipments.
 //
 // The customers' fillfactor keeps the row versions that pile up during a rebill on few pages. Without it the primary needs twice the CPU time.
@@ -130,6 +143,9 @@ func (d Dataset) getTableSQL() string {
 		if d.UUIDKeys {
 			fmt.Fprintf(&sql, "CREATE INDEX ON freight.%s (number);", table)
 		}
+	}
+	if d.ProductionSchema {
+		sql.WriteString(productionSchemaSQL)
 	}
 	return sql.String()
 }
