@@ -166,6 +166,7 @@ var jobs = []writerProfile{
 		g.addSchemaChange("DROP TABLE audit_change; CREATE TABLE audit_change PARTITION OF audit_log DEFAULT")
 		g.reloadAudit(0)
 	}},
+	{kind: "typed-values", generate: (*generator).replaceParcels},
 	{kind: "medium", count: mediumWriterCount, generate: func(g *generator) {
 		rowCount := g.jobRowCount / mediumWriterCount
 		first := (g.firstPrivateID/privateRangeSize - firstJobWriterIndex) * rowCount
@@ -179,6 +180,7 @@ var followUpProfile = writerProfile{kind: "job-follow-up", generate: func(g *gen
 	id := g.random.Int64N(2*g.jobRowCount) / checker.SampleStep * checker.SampleStep
 	g.addChange(checker.Update, checker.Line, id, id)
 	g.addChange(checker.Update, checker.Archive, id, id)
+	g.changeRandomRow(checker.Update, checker.Parcel, parcelRowCount)
 }}
 
 // definitionProfile replaces a view and a function together with a row change.
@@ -240,6 +242,7 @@ func (g *generator) fillShapeTables() {
 		return fmt.Sprintf("INSERT INTO entry (id, invoice_id, value) SELECT id, id, %d FROM generate_series(0, %d) id", value, g.jobRowCount-1)
 	})
 	g.reloadAudit(0)
+	g.addChange(checker.Insert, checker.Parcel, 0, parcelRowCount-1)
 	g.addStatement(checker.Define, checker.LabelConstant, 0, 0, func(value int64) string {
 		return fmt.Sprintf("ALTER TYPE label RENAME VALUE '0' TO '%d'; INSERT INTO labeled VALUES (0, '%[1]d'); %s", value, labelViewSQL)
 	})

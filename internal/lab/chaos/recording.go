@@ -79,7 +79,11 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 	if r.options.PreviousExecutable != "" {
 		keylessSQL = previousReleaseSchemaSQL
 	}
-	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+keylessSQL); err != nil {
+	parcelSQL, err := buildParcelSQL(ctx, conn, r.options.PreviousExecutable != "")
+	if err == nil {
+		_, err = conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+keylessSQL+parcelSQL)
+	}
+	if err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
 	}
 	if r.freight != nil {

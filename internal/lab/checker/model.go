@@ -40,6 +40,8 @@ const (
 	Entry Table = "entry"
 	// Audit is a view of a keyless table whose rows differ only in a json column.
 	Audit Table = "audit"
+	// Parcel is a view of a table with extension types. Its payload is NULL unless one of those columns is wrong.
+	Parcel Table = "parcel"
 	// LabelConstant is a view of one row, whose value is an enum label.
 	LabelConstant Table = "label_constant"
 	// The samples are the rows whose id is a multiple of SampleStep. They are cheap to read at any size.
@@ -57,7 +59,7 @@ var (
 	Tables    = []Table{Account, Booking, Claim, Document, Keyless, Ledger, Batch, Scratch}
 	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive, Summary, SummarySample}, ShapeTables)
 	// ShapeTables are the relations of the jobs whose keys or column types differ from the others'.
-	ShapeTables = []Table{Entry, Audit, LabelConstant}
+	ShapeTables = []Table{Entry, Audit, Parcel, LabelConstant}
 	// SmallJobTables covers every relation of the jobs at a low cost, except Summary, which the previous release lacks.
 	SmallJobTables = []Table{LineSample, ArchiveSample, Staging, ViewConstant, FunctionConstant}
 
