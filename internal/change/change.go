@@ -37,7 +37,7 @@ func (InexactRowError) Error() string {
 type UnverifiedRowError struct{ Table TableID }
 
 func (UnverifiedRowError) Error() string {
-	return "a generated column depends on a character, word or time zone that the primary's libraries or settings can treat differently"
+	return "the primary has not confirmed a generated value"
 }
 
 // HashLayout returns the layout of columns with these names and these type OIDs of the primary.

@@ -187,8 +187,10 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 			return response, err
 		} else if isComplete {
 			// The handover's snapshot is published before the engine serves another request. An older image would bring back the old rows.
-			if err := tablesync.RunBetweenCommits(engine, func(change.Position) error { return nil }); err != nil || !n.medium.IsImageRequired() {
-				return response, err
+			// Apply can have started again meanwhile.
+			if engine = n.engine.Load(); engine != nil && tablesync.RunBetweenCommits(engine, func(change.Position) error { return nil }) == nil &&
+				!n.medium.IsImageRequired() {
+				return response, nil
 			}
 		}
 	}
@@ -222,6 +224,8 @@ func requestCopies(ctx context.Context, conn *pgx.Conn, tables []tablestate.Tabl
 		}
 		ids = append(ids, table.ID)
 	}
-	_, err := tablestate.RequestCopies(ctx, conn, tablestate.CopyRequest{Cause: tablestate.CauseResync}, ids...)
-	return err
+	if _, err := tablestate.RequestCopies(ctx, conn, tablestate.CopyRequest{Cause: tablestate.CauseResync}, ids...); err != nil {
+		return err
+	}
+	return schema.FollowReferenceSystems(ctx, conn)
 }

@@ -171,6 +171,5 @@ func (s *supervisor) runMaintenance(ctx context.Context) error {
 	defer cancel()
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, s.config.PrimaryDSN) }
 	requests.Go(func() { schema.RequestUncheckedDefinitions(ctx, s.connectDatabase, connectPrimary, s.logger) })
-	requests.Go(func() { schema.MonitorLibraries(ctx, s.connectDatabase, connectPrimary, s.logger) })
 	return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger)
 }

@@ -84,12 +84,16 @@ func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) err
 	if !hasScript {
 		return err
 	}
-	if err := cmp.Or(r.excludeReaders(ctx, extension), r.setReferenceSystemTrigger(ctx, false)); err != nil {
+	systems, err := r.loadReferenceSystems(ctx)
+	if err := cmp.Or(err, r.excludeReaders(ctx, extension), r.setReferenceSystemTrigger(ctx, false)); err != nil {
 		return err
 	}
-	return r.runExtensionScript(ctx, func() error {
+	if err := r.runExtensionScript(ctx, func() error {
 		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", sqltext.QuoteIdentifier(extension.Name), sqltext.QuoteLiteral(extension.ExtensionVersion))
-	})
+	}); err != nil {
+		return err
+	}
+	return r.setReferenceSystemTrigger(ctx, systems.IsGuarded) // A table that the script has written is copied.
 }
 
 // releaseMembers follows ALTER EXTENSION DROP of described objects.
@@ -159,7 +163,6 @@ func (r *reconciler) finishExtensions(ctx context.Context) error {
 		SELECT slipstream.rebind_function_bodies()`); err != nil {
 		return err
 	}
-	// After an update that is left to RunMaintenance, because the write that the trigger has rejected may follow.
 	if err := r.resetScriptRelations(ctx); err != nil || !slices.ContainsFunc(extensions, func(o *object) bool { return o.previous == nil && o.Name == "postgis" }) {
 		return err
 	}

@@ -27,21 +27,22 @@ const generationDependencySQL = `coalesce('the setting ' || slipstream.find_sett
 
 // findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or else "" and its RowCheck or nil.
 func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, *tablestate.RowCheck, error) {
-	if !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
-		return "", nil, nil
+	keyCheck, err := r.compareKeyLibraries(ctx, table)
+	if err != nil || !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
+		return "", keyCheck, err
 	}
 	refusal, err := pgclient.QueryValue[string](ctx, r.conn, `
 		SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
 		FROM `+storedExpressionsSQL+", "+generationDependencySQL+" dependency WHERE adrelid = $1 AND dependency IS NOT NULL", table.storeOID)
 	if refusal != "" || err != nil || !table.isLeaf() {
-		return refusal, nil, err
+		return refusal, keyCheck, err
 	}
-	return r.compareLibraries(ctx, table, columns)
+	return r.compareLibraries(ctx, table)
 }
 
-// touchSettingDependentTables finds the tables that findGenerationRefusal refuses or checks, which an earlier release, other settings or other libraries may have allowed.
+// touchSettingDependentTables finds the tables that findGenerationRefusal refuses, which an earlier release or other settings may have allowed.
 func (r *reconciler) touchSettingDependentTables(ctx context.Context) error {
-	ids, err := r.listTablesByExpression(ctx, generationDependencySQL+" IS NOT NULL OR "+mayNeedRowCheckSQL)
+	ids, err := r.listTablesByExpression(ctx, generationDependencySQL+" IS NOT NULL")
 	for _, id := range ids {
 		r.touchTable(id)
 	}
@@ -59,9 +60,9 @@ func (r *reconciler) copyRowTypeUsers(ctx context.Context, users typeUsers) erro
 		"slipstream.uses_whole_values(adbin::text, $1)", users.typeOIDs)
 }
 
-// copyTablesByExpression takes a condition on the pg_attrdef row of a stored generated column, whose parameter is oids.
-func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func(table *object) (bool, error), condition string, oids []uint32) error {
-	storeOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT adrelid FROM (SELECT adrelid, adbin FROM "+storedExpressionsSQL+" OFFSET 0) e WHERE "+condition, oids)
+// copyTablesByExpression takes a condition on the pg_attrdef row of a stored generated column, with one parameter.
+func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func(table *object) (bool, error), condition string, argument any) error {
+	storeOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT adrelid FROM (SELECT adrelid, adbin FROM "+storedExpressionsSQL+" OFFSET 0) e WHERE "+condition, argument)
 	if err != nil {
 		return err
 	}
@@ -141,6 +142,6 @@ func (c *object) keepsGeneratedValues() bool {
 
 // listTablesByExpression returns the replicated tables that have a stored generated column whose pg_attrdef row matches condition.
 func (r *reconciler) listTablesByExpression(ctx context.Context, condition string, arguments ...any) ([]uint32, error) {
-	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, row_check, adrelid, attname, adbin FROM `+storedExpressionsSQL+`
+	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, adbin FROM `+storedExpressionsSQL+`
 		JOIN slipstream.table_state ON store_oid = adrelid AND state <> 'unreplicated' OFFSET 0) e WHERE `+condition, arguments...)
 }

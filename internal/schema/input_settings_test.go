@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func (p *pair) checkStoreIndexes(expected ...string) {
@@ -50,7 +47,7 @@ func TestAmbiguousTimeZonesAreNotEvaluated(t *testing.T) {
 		CREATE INDEX by_function ON t (get_local_time(moment))`)
 	p.setDatabaseDefault("TimeZone = 'America/New_York'")
 	p.checkStoreIndexes("by_ambiguous", "by_function", "by_named", "by_utc", "by_variable")
-	p.checkSameResult("SELECT count(*)::text FROM ambiguous, variable")
+	p.checkSameResult("SELECT count(*)::text FROM variable")
 	p.setDatabaseDefault(choose(p.getPrimaryVersion() >= 18, "TimeZone = 'Asia/Kolkata'", "timezone_abbreviations = 'India'"))
 	for range 2 {
 		p.checkStoreIndexes("by_named", "by_utc")
@@ -58,19 +55,6 @@ func TestAmbiguousTimeZonesAreNotEvaluated(t *testing.T) {
 		p.checkSameResult("SELECT count(*)::text FROM utc, named, variable")
 		p.must(ApplyOptions(t.Context(), p.store, p.options))
 	}
-	p.checkUnverifiedTexts("variable", []string{"IST", "ist"}, []string{"Asia/Istanbul", "Asia/Kolkata", "UTC"})
-}
-
-func TestKnownIssueOfAbbreviationOfOneSession(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, "CREATE TABLE variable (id int PRIMARY KEY, moment timestamptz, zone text, local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE zone) STORED)")
-	pgtest.Exec(t, p.primaryServer.Open(t), "SET timezone_abbreviations = 'India'; INSERT INTO variable VALUES (1, '2020-01-01 00:00+00', 'IST')")
-	p.must(p.replay())
-	var err error
-	if actual := pgtest.QueryValue[string](t, p.reader, "SELECT local::time::text FROM variable"); actual != "05:30:00" {
-		err = fmt.Errorf("the generated time is %s, expected 05:30:00", actual)
-	}
-	testsupport.ExpectKnownIssue(t, "A time zone abbreviation that only one session redefines", "is 02:00:00", err)
 }
 
 func TestExpressionsThatApplyComputesDifferentlyAreNotEvaluated(t *testing.T) {

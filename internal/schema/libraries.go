@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -17,63 +17,88 @@ import (
 	"slipstream/internal/sqltext"
 )
 
-// The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ, apply has the primary
-// compute the values of the rows that this can affect (rowcomparison.go). Unless it confirms them, apply leaves the rows to a copy,
-// which compares the generated values with those that the primary has stored.
+// The store computes generated values and partition keys with its own libraries. A result is trusted only if each library that its
+// expression uses has the primary's version. Otherwise the primary confirms every row that apply writes (rowcomparison.go), and a table
+// whose rows it cannot confirm is refused. A row that fails is left to a copy, which compares the values that the primary has stored.
+//
+// The primary's versions are in the database's description, which a relay renews before the first heartbeat of each connection.
+// Time zone data has no version, so it always counts as different. Apply itself compares the libraries that PostGIS loads.
 
-// allRowsPattern is the Pattern for a difference that can affect any input.
-const allRowsPattern = "^"
+const zoneRules = "the rules of a time zone, whose version cannot be compared"
 
-// The text search parser also splits words at an underscore, and at a control character, which JSON escapes.
-// In the binary format of an array or a row, a word can follow a length, which begins with a zero byte and can end with a letter.
-const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4}|\x00(?s:.){1,3})`, `(?:\b|_)`
+// libraryVersions is a result of slipstream.describe_libraries.
+type libraryVersions = map[string]string
 
-// nonASCIICharacter matches in any encoding, and as an escape of JSON.
-const nonASCIICharacter = `(?:[^\x00-\x7f]|\\u[0-9a-fA-F]{4})`
+// getPrimaryLibraries returns only the major version for a description by an earlier release.
+func getPrimaryLibraries(database *description.Definition) libraryVersions {
+	if database.Libraries == nil && database.MajorVersion != 0 {
+		return libraryVersions{"PostgreSQL": strconv.Itoa(database.MajorVersion)}
+	}
+	return database.Libraries
+}
 
-// inputPatterns match the inputs that a difference in the digest of that name can affect.
-var inputPatterns = map[string]string{
-	// The first class has the letters, marks and digits that Unicode 12 to 15 have added, and older letters whose case has changed since.
-	// The second has the characters that Unicode 15 lacks, outside the blocks of emoji.
-	"unicode": `[\x{19B}\x{264}\x{282}\x{295}\x{870}-\x{8D2}\x{B55}\x{C3C}\x{C5D}\x{CDD}\x{CF3}\x{D04}\x{D81}\x{E86}\x{E89}\x{E8C}\x{E8E}-\x{E93}\x{E98}\x{EA0}\x{EA8}\x{EA9}` +
-		`\x{EAC}\x{EBA}\x{ECE}\x{170D}-\x{171F}\x{180F}\x{1ABF}-\x{1AFF}\x{1B4C}\x{1CFA}\x{1D8E}\x{1DFA}\x{2C2F}\x{2C5F}\x{31BB}-\x{31BF}\x{4DB6}-\x{4DBF}\x{9FF0}-\x{9FFF}` +
-		`\x{A794}\x{A7BA}-\x{A7F6}\x{A82C}\x{AB66}-\x{AB69}\x{10570}-\x{107BF}\x{10E80}-\x{11FFF}\x{12F90}-\x{12FFF}\x{1342F}-\x{1345F}\x{16A70}-\x{1CFFF}` +
-		`\x{1DF00}-\x{1E94B}\x{1FBF0}-\x{1FBF9}\x{2A6D7}-\x{2A6DF}\x{2B735}-\x{2B73F}\x{30000}-\x{3FFFF}]|[^\P{Cn}\x{1F000}-\x{1FFFF}]`,
-	// PostgreSQL 18 stems "added" to "add", and earlier versions to "ad".
-	"english": `(?i:` + wordStart + `[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?` + wordEnd + `)`,
-	"german":  `(?i:ae|oe|(` + wordStart + `|[^aeiouyq])ue|(erin|erinnen|lns?|system)` + wordEnd + `)`,
-	"italian": `(?i:` + wordStart + `divano` + wordEnd + `)`,
-	"swedish": nonASCIICharacter + `(?i:st)`,
-	"dutch":   nonASCIICharacter,
+// findDifferences describes each library that has another version in store, by its name. It omits an extension that one server lacks.
+func findDifferences(primary, store libraryVersions) map[string]string {
+	differences := map[string]string{}
+	for name, version := range primary {
+		if storeVersion, isInstalled := store[name]; isInstalled && storeVersion != version {
+			differences[name] = fmt.Sprintf("%s, whose version is %q on the primary and %q on this replica", name, version, storeVersion)
+		}
+	}
+	return differences
+}
+
+// loadLibraryDifferences returns the result of findDifferences for the primary and the store.
+func (r *reconciler) loadLibraryDifferences(ctx context.Context) (map[string]string, error) {
+	if r.libraryDifferences != nil {
+		return r.libraryDifferences, nil
+	}
+	database, err := r.find(ctx, description.ObjectKey{Class: description.ClassDatabase})
+	if database == nil {
+		return nil, err
+	}
+	storeVersions, err := pgclient.QueryValue[libraryVersions](ctx, r.conn, "SELECT slipstream.describe_libraries()")
+	if err == nil {
+		r.libraryDifferences = findDifferences(getPrimaryLibraries(&database.Definition), storeVersions)
+	}
+	return r.libraryDifferences, err
+}
+
+// libraryUse is what an expression's result depends on.
+type libraryUse struct {
+	// Libraries is the result of slipstream.list_libraries.
+	Libraries []string
+	// UsesZones is set if Expression passes the name of a time zone to a function.
+	UsesZones  bool
+	Expression string
+}
+
+// findDifference returns the first library that can give the store another result than the primary, or "".
+func (r *reconciler) findDifference(ctx context.Context, use libraryUse) (string, error) {
+	if len(use.Libraries) == 0 {
+		return "", nil
+	}
+	differences, err := r.loadLibraryDifferences(ctx)
+	for _, name := range use.Libraries {
+		if differences[name] != "" {
+			return differences[name], nil
+		}
+	}
+	return choose(len(use.listZones()) > 0, zoneRules, ""), err
 }
 
 // generatedColumn is a stored generated column of the store.
 type generatedColumn struct {
-	Name    string
-	Digests description.LibraryDigests
-	// AmbiguousZones are the abbreviations that the primary's settings redefine, if the column takes its time zone from another one.
-	AmbiguousZones []string
-	// TextInputs are the columns that it reads and that can hold text, once for each reference.
-	TextInputs []string
-	// JSONColumns are the table's columns of type json or jsonb whose names have only ASCII word characters.
-	JSONColumns []string
-	Expression  string
-	Inputs      []expressionInput
+	Name string
+	libraryUse
+	Inputs []expressionInput
 	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from the types of Inputs. Nor may it have
 	// a mutable function, which PostgreSQL allows in a branch that a constant condition discards: the condition's names can be redefined.
 	IsBuiltIn bool
 }
 
-// Nearly every zone has its own local mean time, which no column of zone names holds.
 const listGeneratedColumnsSQL = `
-SELECT attname::text, slipstream.digest_libraries(adbin::text),
-	CASE WHEN slipstream.has_variable_zone(adbin::text) THEN array_remove(slipstream.list_ambiguous_zones(), 'LMT') END,
-	ARRAY(SELECT input.attname::text FROM regexp_matches(adbin::text, ' :varattno (\d+)', 'g') parts, pg_attribute input
-		WHERE input.attrelid = adrelid AND input.attnum = parts[1]::int2 AND EXISTS (SELECT FROM slipstream.expand_types(ARRAY[input.atttypid]) JOIN pg_type USING (oid)
-			WHERE typcategory IN ('S', 'E') OR typname IN ('json', 'jsonb', 'xml', 'hstore', 'ltree', 'tsvector'))),
-	ARRAY(SELECT input.attname::text FROM pg_attribute input
-		WHERE input.attrelid = adrelid AND input.atttypid IN ('json'::regtype, 'jsonb'::regtype) AND input.attname ~ '^[A-Za-z0-9_]+$'),
-	pg_get_expr(adbin, adrelid),
+SELECT attname::text, slipstream.list_libraries(adbin::text), slipstream.has_variable_zone(adbin::text) IS NOT NULL, pg_get_expr(adbin, adrelid),
 	(SELECT json_agg(json_build_object('Name', input.attname, 'Type', (
 			WITH RECURSIVE base(oid) AS (SELECT input.atttypid UNION ALL SELECT typbasetype FROM base JOIN pg_type USING (oid) WHERE typtype = 'd')
 			SELECT CASE WHEN oid < 16384 THEN format_type(oid, -1) WHEN typname = 'citext' AND typtype = 'b' THEN 'text' END FROM base JOIN pg_type USING (oid) WHERE typtype <> 'd'
@@ -85,83 +110,117 @@ SELECT attname::text, slipstream.digest_libraries(adbin::text),
 		WHERE (SELECT provolatile <> 'i' AND proname NOT IN ('textanycat', 'anytextcat') FROM pg_proc WHERE oid = parts[1]::oid))
 FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"
 
-// mayNeedRowCheckSQL is a condition of listTablesByExpression. It holds if compareLibraries has had a result, or can have one.
-const mayNeedRowCheckSQL = `(row_check IS NOT NULL OR slipstream.has_variable_zone(adbin::text) OR slipstream.digest_libraries(adbin::text) <> ANY (
-	SELECT definition -> 'libraryDigests' FROM slipstream.object WHERE class = 'column' AND oid = id AND definition ->> 'name' = attname::text))`
-
-// compareLibraries takes a table with stored generated columns, and returns why the store can compute none of its rows, or else its RowCheck or nil.
-func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *tablestate.RowCheck, _ error) {
-	storeColumns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
-	primaryDigests := map[string]description.LibraryDigests{}
-	for _, column := range columns {
-		primaryDigests[column.Name] = column.LibraryDigests
-	}
-	var patterns, inputs []string
-	var readers []generatedColumn
-	for _, column := range storeColumns {
-		difference, columnPatterns := column.compareDigests(primaryDigests[column.Name])
-		if difference != "" {
-			refusal = cmp.Or(refusal,
-				fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", sqltext.QuoteIdentifier(column.Name), difference))
-		}
-		if difference != "" || len(columnPatterns) > 0 && len(column.TextInputs) > 0 {
-			patterns, inputs = append(patterns, columnPatterns...), append(inputs, column.TextInputs...)
-			readers = append(readers, column)
-		}
-	}
-	if len(readers) == 0 {
+// compareLibraries takes a table with stored generated columns, and returns why the store cannot compute its rows, or else its RowCheck or nil.
+func (r *reconciler) compareLibraries(ctx context.Context, table *object) (refusal string, _ *tablestate.RowCheck, _ error) {
+	columns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
+	if err != nil {
 		return "", nil, err
 	}
-	comparison := newRowComparison(readers)
-	if comparison != nil && slices.ContainsFunc(readers, func(column generatedColumn) bool { return len(column.AmbiguousZones) > 0 }) {
-		if comparison.Settings, err = pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[tablestate.ZoneSetting],
-			"SELECT name, value FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') ORDER BY 1, 2"); err != nil {
+	var check tablestate.RowCheck
+	var confirmed []generatedColumn
+	for _, column := range columns {
+		difference, err := r.findDifference(ctx, column.libraryUse)
+		prefix := "its generated column " + sqltext.QuoteIdentifier(column.Name) + " depends on "
+		switch abbreviation := column.findConstantAbbreviation(); {
+		case err != nil:
 			return "", nil, err
+		case abbreviation != "":
+			return fmt.Sprintf("%sthe time zone abbreviation %q, which the writer's TimeZone or timezone_abbreviations can redefine; "+
+				"use the zone's full name", prefix, abbreviation), nil, nil
+		case difference != "" && !column.canBeConfirmed():
+			return prefix + difference + "; the primary confirms only expressions of built-in functions and types; " +
+				"change the expression or install the primary's version, and then run slipstream resync", nil, nil
+		case difference != "":
+			check.Difference, confirmed = cmp.Or(check.Difference, difference), append(confirmed, column)
 		}
+		check.ComparesPostGIS = check.ComparesPostGIS || slices.ContainsFunc(column.Libraries, isPostGISLibrary)
 	}
-	if refusal != "" && comparison == nil {
-		return refusal, nil, nil
-	} else if refusal != "" {
-		return "", &tablestate.RowCheck{Columns: comparison.Columns, Pattern: allRowsPattern, Comparison: comparison}, nil
+	if len(confirmed) > 0 {
+		addConfirmation(&check, confirmed)
+	} else if !check.ComparesPostGIS {
+		return "", nil, nil
 	}
-	slices.Sort(patterns)
-	slices.Sort(inputs)
-	check := &tablestate.RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|"), Comparison: comparison}
-	for _, name := range readers[0].JSONColumns {
-		if input, isPartial := findJSONInput(name, readers); isPartial && slices.Contains(check.Columns, name) {
-			check.JSONInputs = append(check.JSONInputs, input)
-		}
-	}
-	return "", check, nil
+	return "", &check, nil
 }
 
-// compareDigests returns a difference that can affect any input, or else the patterns of the inputs that can be affected.
-func (c generatedColumn) compareDigests(primaryDigests description.LibraryDigests) (difference string, patterns []string) {
-	zones := c.AmbiguousZones
-	for _, name := range slices.Sorted(maps.Keys(c.Digests)) {
-		if digest, isDescribed := primaryDigests[name]; !isDescribed || digest == c.Digests[name] {
-			continue
-		}
-		if zone, isZone := strings.CutPrefix(name, "variable zone "); isZone {
-			zones = append(zones, zone)
-		} else if pattern := inputPatterns[name]; pattern != "" {
-			patterns = append(patterns, pattern)
-		} else {
-			difference = cmp.Or(difference, choose(name == "order", "a collation that sorts differently on the primary", "the time "+name+", which has other rules on the primary"))
+func isPostGISLibrary(name string) bool { return strings.HasPrefix(name, "extension postgis") }
+
+// compareKeyLibraries returns the RowCheck of a partitioned table, or nil.
+func (r *reconciler) compareKeyLibraries(ctx context.Context, table *object) (*tablestate.RowCheck, error) {
+	if table.Kind != description.KindPartitioned {
+		return nil, nil
+	}
+	keys, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[libraryUse], `
+		SELECT slipstream.list_key_libraries(key), slipstream.has_variable_zone(partexprs::text) IS NOT NULL, concat(pg_get_expr(partexprs, partrelid))
+		FROM pg_partitioned_table key WHERE partrelid = $1`, table.storeOID)
+	if len(keys) == 0 {
+		return nil, err
+	}
+	difference, err := r.findDifference(ctx, keys[0])
+	if difference == "" {
+		return nil, err
+	}
+	return &tablestate.RowCheck{Difference: difference}, nil
+}
+
+// guardUntrustedParents follows reconcileTables.
+func (r *reconciler) guardUntrustedParents(ctx context.Context) error {
+	for oid := range r.tables {
+		if table, err := r.findCreated(ctx, description.ClassRelation, oid); err != nil {
+			return err
+		} else if table != nil && table.Kind == description.KindPartitioned {
+			return r.exec(ctx, `SELECT slipstream.install_guard(store_oid, -generation) FROM slipstream.table_state
+				WHERE store_oid = ANY (ARRAY(SELECT parent FROM slipstream.list_untrusted_parents() parent
+					WHERE NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname = ('slipstream_guard_' || parent::text)::name)))`)
 		}
 	}
-	for _, zone := range zones {
-		patterns = append(patterns, `(?i:`+wordStart+regexp.QuoteMeta(zone)+`\b)`)
+	return nil
+}
+
+// followLibraries schedules a check of the tables whose libraries can differ, at a start and after a change of the primary's versions.
+// Such a change also copies its tables: the log does not tell which of their rows each version has computed.
+func (r *reconciler) followLibraries(ctx context.Context) error {
+	database := r.findChangedDatabase()
+	if database == nil || r.isSeeding {
+		return nil
 	}
-	return difference, patterns
+	if !r.isStarting() {
+		if database.previous == nil || maps.Equal(database.Libraries, database.previous.Libraries) {
+			return nil
+		}
+		replaced := slices.Collect(maps.Keys(findDifferences(getPrimaryLibraries(&database.Definition), getPrimaryLibraries(database.previous))))
+		if err := r.copyTablesByExpression(ctx, func(table *object) (bool, error) { return r.mayHaveRows(ctx, table) },
+			"CASE WHEN $1::text[] <> '{}' THEN slipstream.list_libraries(adbin::text) && $1 END", replaced); err != nil {
+			return err
+		}
+	}
+	differences, err := r.loadLibraryDifferences(ctx)
+	if err != nil {
+		return err
+	}
+	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], `
+		SELECT id FROM (SELECT id, row_check, adbin::text AS tree FROM `+storedExpressionsSQL+` JOIN slipstream.table_state ON store_oid = adrelid
+			WHERE state <> 'unreplicated' OFFSET 0) e
+		WHERE row_check IS NOT NULL OR slipstream.has_variable_zone(tree) IS NOT NULL
+			OR CASE WHEN $1::text[] <> '{}' OR tree ~ 'funcid [0-9]{5}' THEN EXISTS (
+				SELECT FROM unnest(slipstream.list_libraries(tree)) name WHERE name = ANY ($1) OR starts_with(name, 'extension postgis')) END
+		UNION SELECT id FROM pg_partitioned_table key JOIN slipstream.table_state ON store_oid = partrelid
+		WHERE row_check IS NOT NULL OR slipstream.has_variable_zone(partexprs::text) IS NOT NULL OR slipstream.list_key_libraries(key) && $1`,
+		slices.Collect(maps.Keys(differences)))
+	for _, id := range ids {
+		r.touchTable(id)
+	}
+	r.libraryDifferences = nil // A later step can install an extension.
+	return err
 }
 
 // copyUncheckedRows schedules a copy of a table whose rows have not passed check, unless the primary confirms them.
 func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check *tablestate.RowCheck) error {
-	if check == nil || table.previous == nil {
+	if check == nil || table.previous == nil || !table.isLeaf() || r.touchTable(table.OID).hasOutdatedValues {
 		return nil
 	}
-	needsCopy, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Pattern' = $2)", table.OID, check.Pattern)
+	needsCopy, err := pgclient.QueryValue[bool](ctx, r.conn,
+		"SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Difference' = $2)", table.OID, check.Difference)
 	if needsCopy {
 		needsCopy, err = r.mayHaveRows(ctx, table)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
@@ -27,11 +28,13 @@ const (
 
 // RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
 // concurrently, adds foreign keys, follows the primary's default compression, and removes guards that no
-// snapshot needs. It returns when ctx ends.
+// snapshot needs. It returns when ctx ends, or a *RejectedRowError if apply has to start again (reference_systems.go).
 //
 // A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
 // Apply terminates its backend if it blocks one of those, and the build then starts again.
 func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Conn, error), options Options, logger *slog.Logger) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	m := &maintainer{logger: logger, failures: map[string]indexFailure{}}
 	guardsDone := make(chan struct{})
 	go func() {
@@ -47,8 +50,11 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		})
 	}()
 	repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-		if err := runWithLockTimeout(ctx, s, func() error { return s.setReferenceSystemTrigger(ctx, true) }); err != nil {
+		if systems, err := s.loadReferenceSystems(ctx); err != nil || systems.IsCopying {
 			return err
+		} else if systems.isChanging() {
+			cancel(&RejectedRowError{change.TableID(systems.ID), errReferenceSystemsCurrent})
+			return nil
 		}
 		if err := m.loadReplicaIndexes(ctx, s, options); err != nil {
 			return err
@@ -56,6 +62,9 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		return m.maintainIndexes(ctx, s)
 	})
 	<-guardsDone
+	if cause := context.Cause(ctx); errors.Is(cause, errReferenceSystemsCurrent) {
+		return cause
+	}
 	return nil
 }
 
@@ -87,7 +96,7 @@ func removeGuards(ctx context.Context, s session) error {
 	const removable = `
 		SELECT store_oid FROM pg_statistic_ext JOIN slipstream.table_state t ON store_oid = stxrelid
 		WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_guard_') AND state = 'ready'
-		  AND store_oid NOT IN (SELECT parent_oid FROM slipstream.list_misrouting_tables())
+		  AND store_oid NOT IN (SELECT parent_oid FROM slipstream.list_misrouting_tables() UNION ALL SELECT slipstream.list_untrusted_parents())
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
 	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {

@@ -131,8 +131,10 @@ type reconciler struct {
 	revisedTables []change.TableID
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
-	indexStatements  map[change.TableID][]string
-	scripts          scriptEffects
+	// libraryDifferences is nil until loadLibraryDifferences has run.
+	libraryDifferences map[string]string
+	indexStatements    map[change.TableID][]string
+	scripts            scriptEffects
 }
 
 // tableChange is what one reconciliation has learned about a relation.
@@ -159,12 +161,14 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.recordIndexedFunctions, r.reconcileRoles,
+		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
+		r.recordIndexedFunctions, r.reconcileRoles,
 		r.removeForeignKeys, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,
 		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
-		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.attachTypedTables, r.reconcileStatistics,
+		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables,
+		r.guardUntrustedParents, r.followReferenceSystems, r.attachTypedTables, r.reconcileStatistics,
 		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {

@@ -39,7 +39,7 @@ func AsRejectedRow(err error) (*RejectedRowError, bool) {
 		return &RejectedRowError{inexact.Table, inexact}, true
 	}
 	if unverified, ok := errors.AsType[change.UnverifiedRowError](err); ok {
-		return &RejectedRowError{unverified.Table, unverified}, true
+		return &RejectedRowError{unverified.Table, err}, true
 	}
 	if table, ok := findRedefinedReferenceSystems(err); ok {
 		return &RejectedRowError{table, errRedefinedReferenceSystem}, true
@@ -95,7 +95,8 @@ func ClassifyWriteError(table change.TableID, err error) error {
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
 	return errors.Is(e, ErrSlowRows) || pgclient.IsRejectedEntry(e) || pgclient.IsOversizedRow(e) || IsPartitionViolation(e) ||
-		e.isUndelivered() || errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem)
+		e.isUndelivered() || errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem) ||
+		errors.Is(e, errReferenceSystemsCurrent)
 }
 
 // IsDuplicateKey reports whether the table already has a row with the written key.
@@ -117,14 +118,18 @@ func ResolveRejectedRow(
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
-		if errors.Is(rejected, ErrSlowRows) {
+		switch {
+		case errors.Is(rejected, ErrSlowRows):
 			needsCatchUp, err = session{store}.suspendSlowTable(ctx, rejected.Table, position)
-			return err
+		case rejected.isUndelivered():
+			err = session{store}.resolveUndeliveredRow(ctx, rejected, options.getSource())
+		default:
+			err = session{store}.resolveRejectedRow(ctx, rejected)
 		}
-		if rejected.isUndelivered() {
-			return session{store}.resolveUndeliveredRow(ctx, rejected, options.getSource())
+		if err == nil {
+			_, err = session{store}.discardReferenceSystemUsers(ctx, errors.Is(rejected, errRedefinedReferenceSystem))
 		}
-		return session{store}.resolveRejectedRow(ctx, rejected)
+		return err
 	})
 	if err != nil {
 		return false, fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
@@ -134,7 +139,12 @@ func ResolveRejectedRow(
 
 func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {
 	if errors.Is(rejected, errRedefinedReferenceSystem) {
-		return s.discardReferenceSystemUsers(ctx)
+		return nil
+	} else if errors.Is(rejected, errReferenceSystemsCurrent) {
+		return s.guardReferenceSystems(ctx)
+	}
+	if different, isDifferent := errors.AsType[differentLibraryError](rejected); isDifferent {
+		return s.refuseTable(ctx, rejected.Table, tablestate.CauseDefinition, different.Error())
 	}
 	if IsPartitionViolation(rejected) {
 		err := tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CausePartitionViolation, rejected.Error())

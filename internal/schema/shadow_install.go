@@ -33,10 +33,12 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 			return err
 		}
 	}
-	if action.ReplacesRows {
+	if action.ReplacesRows || action.LacksRows {
 		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d) WHERE %t", i.table.StoreOID, i.table.State == tablestate.Ready); err != nil {
 			return err
 		}
+	}
+	if action.ReplacesRows {
 		failure, err := i.attempt(ctx, func() error { return i.replaceRows(ctx) })
 		if err != nil {
 			return fmt.Errorf("install the shadow table of %s: %w", i.table.FormatName(), err)
@@ -106,8 +108,8 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 	if !hasSameColumns {
 		return pgclient.UnsupportedError("its columns differ from those of its shadow table")
 	}
-	// The shadow table of a load has the primary's generated values. slipstream.insert_shadow_rows compares them, and so does a RowComparison at each later update.
-	if check := i.table.RowCheck; check != nil && (!i.action.IsLoad || check.Comparison == nil && size > inlineIndexBytes) {
+	// The shadow table of a load has the primary's generated values. slipstream.insert_shadow_rows compares them, and so does a RowCheck at each later update.
+	if check := i.table.RowCheck; check != nil && !i.action.IsLoad {
 		if err := i.compareTable(ctx, i.comparer, shadowOID, check); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ type tableDefinition struct {
 	rowIndexFormat rowIndexFormat
 	isShadow       bool
 	// rowCheck is nil if no row needs one.
-	rowCheck *rowCheck
+	rowCheck *tablestate.RowCheck
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -270,9 +270,8 @@ func newTableDefinition(table tablestate.Table, available []column) (*tableDefin
 			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name, table: table.ID,
 		}
 	}
-	var err error
-	definition.rowCheck, err = compileRowCheck(table)
-	return definition, err
+	definition.rowCheck = table.RowCheck
+	return definition, nil
 }
 
 func (d *tableDefinition) isCurrent(table tablestate.Table) bool {

@@ -37,7 +37,7 @@ const (
 	prefetchByKey
 	// listDuplicates returns the index and address of up to rowset.Row.Count unlocked rows of a keyless table.
 	listDuplicates
-	// listComparedInputs returns schema.RowComparison.FormatInputs for each row.
+	// listComparedInputs returns tablestate.RowCheck.FormatInputs for each row.
 	listComparedInputs
 )
 

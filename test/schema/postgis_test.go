@@ -95,7 +95,11 @@ func checkPointsAreExactOrRefused(t *testing.T, source string) {
 func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {
 	t.Parallel()
 	requirePostGIS(t)
-	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `
+	clustertest.ForEachSource(t, checkRedefinedReferenceSystems)
+}
+
+func checkRedefinedReferenceSystems(t *testing.T, source string) {
+	c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
 		CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=utm +zone=31 +datum=WGS84');
 		CREATE TABLE depot (id int PRIMARY KEY, location geometry); CREATE INDEX by_location ON depot USING gist (ST_Transform(location, 900001));
 		CREATE TABLE gate (LIKE depot, PRIMARY KEY (id), easting int GENERATED ALWAYS AS (ST_X(ST_Transform(location, 900001))) STORED)`})
@@ -125,12 +129,56 @@ func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {
 	// On pgoutput, the rewrite causes a copy of spatial_ref_sys, which contains the update.
 	runInNewSession(`ALTER TABLE spatial_ref_sys ALTER auth_srid TYPE int USING auth_srid + 0;
 		UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=31 +datum=WGS84' WHERE srid = 900001; REINDEX TABLE depot`)
-	var checkErr error
 	if count := countIndexedRows(); count != 3 {
-		checkErr = fmt.Errorf("the index finds %d rows, expected 3", count)
+		t.Errorf("after a copy of spatial_ref_sys the index finds %d rows, expected 3", count)
 	}
-	testsupport.ExpectKnownIssue(t, "A redefined spatial reference system", "finds 0 rows", checkErr)
-	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+	checkUndisturbed(t, c)
+
+	// The second change arrives while the replica catches up with the first, whose projection its sessions have used.
+	testsupport.RequireNoError(t, c.Replicas[0].Stop())
+	for index, zone := range []int{34, 35} {
+		pgtest.Exec(t, c.ConnectPrimary(t), fmt.Sprintf(`UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=%d +datum=WGS84' WHERE srid = 900001;
+			CREATE TABLE IF NOT EXISTS dock (LIKE gate INCLUDING ALL); DELETE FROM dock; INSERT INTO dock (id, location) TABLE depot;
+			INSERT INTO depot VALUES (%d, 'SRID=4326;POINT(9 0)'); REINDEX TABLE depot`, zone, 10+index))
+	}
+	testsupport.RequireNoError(t, c.Replicas[0].Start())
+	c.AwaitReady(t)
+	runInNewSession("SELECT")
+	c.CompareTables(t, "public.gate")
+
+	// A resync restores a row that only the store has changed.
+	pgtest.Exec(t, c.ConnectStore(t, 0), `BEGIN; SELECT slipstream.set_reference_system_trigger(false);
+		UPDATE public.spatial_ref_sys SET proj4text = '+proj=utm +zone=36 +datum=WGS84' WHERE srid = 900001;
+		REINDEX TABLE public.depot; SELECT slipstream.set_reference_system_trigger(true); COMMIT`)
+	checkCommand(t, c, true, "", "resync", "spatial_ref_sys")
+	runInNewSession("INSERT INTO depot VALUES (20, 'SRID=4326;POINT(9 0)')")
+	if count := countIndexedRows(); count != 6 {
+		t.Errorf("after a resync of spatial_ref_sys the index finds %d rows, expected 6", count)
+	}
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 0 {
 		t.Errorf("the replica has seeded again: %s", status.SeedReason)
 	}
+}
+
+func TestPostGISGeneratedColumnNeedsThePrimarysLibraries(t *testing.T) {
+	t.Parallel()
+	requirePostGIS(t)
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE EXTENSION postgis;
+		CREATE TABLE site (id int PRIMARY KEY, location geometry(Point, 4326) GENERATED ALWAYS AS (ST_SetSRID(ST_MakePoint(id, 1), 4326)) STORED);
+		CREATE TABLE zone (id int PRIMARY KEY, area geometry GENERATED ALWAYS AS (ST_Buffer(ST_MakePoint(id, 1), 2)) STORED)`})
+	const insertSQL = "INSERT INTO site VALUES (%d); INSERT INTO zone VALUES (%[1]d)"
+	expectedGeneration := getGeneration(t, c, "zone")
+	c.ExecPrimary(t, fmt.Sprintf(insertSQL, 1))
+	c.CompareTables(t)
+	if actual := getGeneration(t, c, "zone"); actual != expectedGeneration {
+		t.Errorf("under equal libraries the table has the generation %d, expected %d", actual, expectedGeneration)
+	}
+	// Another function in place of the one that reports it stands for another GEOS.
+	pgtest.Exec(t, c.ConnectStore(t, 0), `ALTER FUNCTION public.postgis_geos_version RENAME TO unused_geos_version;
+		ALTER FUNCTION public.postgis_proj_version RENAME TO postgis_geos_version`)
+	testsupport.RequireNoError(t, c.Replicas[0].Restart())
+	c.AwaitReady(t)
+	c.ExecPrimary(t, fmt.Sprintf(insertSQL, 2))
+	c.CompareTables(t, "public.zone")
+	checkRefused(t, connectReplica(t, c), "TABLE zone", "depends on GEOS, whose version is")
 }

@@ -9,15 +9,20 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestRowWithRedefinedAbbreviationIsComparedWithThePrimary(t *testing.T) {
+func TestRowWithAbbreviationIsComparedWithTheStoredValue(t *testing.T) {
 	t.Parallel()
+	clustertest.ForEachSource(t, checkRowsWithAbbreviations)
+}
+
+func checkRowsWithAbbreviations(t *testing.T, source string) {
 	const columns = " (id int PRIMARY KEY, moment timestamptz, zone text, local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE zone) STORED);"
-	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone_abbreviations": "India"},
+	c := clustertest.Start(t, clustertest.Options{Source: source,
 		Fixture: "CREATE TABLE named" + columns + "CREATE TABLE abbreviated" + columns + "CREATE TABLE equal" + columns})
+	const redefineSQL = "SET LOCAL timezone_abbreviations = 'India';" // Neither the log nor a setting of the server shows this.
 	expectedGeneration := getGeneration(t, c, "named")
-	c.ExecPrimary(t, `INSERT INTO named VALUES (1, now(), 'Asia/Kolkata'); INSERT INTO abbreviated VALUES (1, now(), 'IST');
+	c.ExecPrimary(t, redefineSQL+`INSERT INTO named VALUES (1, now(), 'Asia/Kolkata'); INSERT INTO abbreviated VALUES (1, now(), 'IST');
 		SET LOCAL timezone_abbreviations = 'Default'; INSERT INTO equal VALUES (1, now(), 'IST')`)
-	c.ExecPrimary(t, "CREATE TABLE loaded"+columns+"INSERT INTO loaded SELECT id, now(), 'IST' FROM generate_series(1, 20000) id")
+	c.ExecPrimary(t, redefineSQL+"CREATE TABLE loaded"+columns+"INSERT INTO loaded SELECT id, now(), 'IST' FROM generate_series(1, 20000) id")
 	waitForCopies(t, c)
 	reader := connectReplica(t, c)
 	for _, table := range []string{"abbreviated", "loaded"} {
@@ -49,7 +54,6 @@ func TestRowCheckIgnoresUnreadJSONMembers(t *testing.T) {
 		return nil
 	}
 	testsupport.RequireNoError(t, checkNoCopy(`INSERT INTO event VALUES (1, now(), '{"zone": "UTC", "airport": "IST"}'), (2, now(), NULL)`))
-	testsupport.RequireNoError(t, checkNoCopy(`INSERT INTO event VALUES (3, NULL, '{"zone": "IST"}')`))
 	c.ExecPrimary(t, `INSERT INTO event VALUES (4, now(), '{"zone": "IST"}')`)
 	waitForCopies(t, c)
 	checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
@@ -64,12 +68,12 @@ func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
 			ALTER TABLE event ALTER "Zone" SET STORAGE EXTERNAL`})
 		expectedGeneration := getGeneration(t, c, "event")
 		for _, sql := range []string{
-			`INSERT INTO event VALUES (1, NULL, rpad('IST', 9000), NULL), (2, now(), 'IST', '{Asia/Tokyo,"a\"b"}'), (3, now(), rpad('UTC', 9000), NULL)`,
+			`INSERT INTO event VALUES (1, NULL, rpad('Asia/Seoul', 9000), NULL), (2, now(), 'Asia/Seoul', '{Asia/Tokyo,"a\"b"}'), (3, now(), rpad('UTC', 9000), NULL)`,
 			"UPDATE event SET inputs = inputs + '1 day'",
 			"UPDATE event SET n = n + 10; UPDATE event SET n = n + 10",
-			"INSERT INTO event SELECT n, NULL, 'IST' FROM generate_series(100, 20000) n",
-			"TRUNCATE event; INSERT INTO event SELECT n, NULL, 'IST' FROM generate_series(100, 20000) n",
-			"INSERT INTO event VALUES (1, NULL, rpad('IST', 9000))",
+			"INSERT INTO event SELECT n, NULL, 'Asia/Seoul' FROM generate_series(100, 20000) n",
+			"TRUNCATE event; INSERT INTO event SELECT n, NULL, 'Asia/Seoul' FROM generate_series(100, 20000) n",
+			"INSERT INTO event VALUES (1, NULL, rpad('Asia/Seoul', 9000))",
 		} {
 			c.ExecPrimary(t, sql)
 			c.CompareTables(t)
@@ -77,7 +81,9 @@ func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
 				t.Fatalf("after %s, the table has the generation %d, expected %d", sql, actual, expectedGeneration)
 			}
 		}
-		c.ExecPrimary(t, "UPDATE event SET inputs = now() WHERE n = 1") // The log omits the unchanged zone.
+		c.ExecPrimary(t, "SET LOCAL timezone_abbreviations = 'Default'; INSERT INTO event VALUES (2, NULL, rpad('IST', 9000))")
+		waitForCopies(t, c)
+		c.ExecPrimary(t, "UPDATE event SET inputs = now() WHERE n = 2") // The log omits the unchanged zone.
 		waitForCopies(t, c)
 		checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
 	})
@@ -95,4 +101,26 @@ func TestUpdateThatKeepsAllGeneratedInputsCausesNoCopy(t *testing.T) {
 	if actual := getGeneration(t, c, "event"); actual != expectedGeneration {
 		t.Errorf("the table has the generation %d, expected %d", actual, expectedGeneration)
 	}
+}
+
+func TestEveryRowIsConfirmedUnderAnotherMajorVersion(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+			CREATE TABLE article (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('french', body)) STORED)`})
+		// These stand for a store of another version, whose stemmer differs.
+		pgtest.Exec(t, c.ConnectStore(t, 0), `ALTER TEXT SEARCH DICTIONARY french_stem (language = 'english');
+			CREATE OR REPLACE FUNCTION slipstream.describe_libraries() RETURNS jsonb RETURN jsonb '{"PostgreSQL": "99"}'`)
+		testsupport.RequireNoError(t, c.Replicas[0].Restart())
+		c.AwaitReady(t)
+		expectedGeneration := getGeneration(t, c, "article")
+		c.ExecPrimary(t, "INSERT INTO article VALUES (1, 'chat')")
+		c.CompareTables(t)
+		if actual := getGeneration(t, c, "article"); actual != expectedGeneration {
+			t.Errorf("after a row with equal values the table has the generation %d, expected %d", actual, expectedGeneration)
+		}
+		c.ExecPrimary(t, "INSERT INTO article VALUES (2, 'chevaux')")
+		waitForCopies(t, c)
+		checkRefused(t, connectReplica(t, c), "TABLE article", "values of its generated columns")
+	})
 }

@@ -240,9 +240,16 @@ func (s *Synchronizer) hasFreeCopySlot() bool {
 // listUnclaimedTables returns the tables in tablestate.Copying for which no backlog is queued or running, and that no slot copies.
 func (s *Synchronizer) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]tablestate.Table, error) {
 	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	deferred, err := tablestate.ListDeferredCopies(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
-		return table.State != tablestate.Copying || s.backlogs.hasBacklog(table) || s.isClaimed(table)
-	}), err
+		return table.State != tablestate.Copying || s.backlogs.hasBacklog(table) || s.isClaimed(table) || slices.Contains(deferred, table.ID)
+	}), nil
 }
 
 // listTablesToCopy includes a table that is catching up only if its backlog is lost.

@@ -118,8 +118,6 @@ type ColumnDefinition struct {
 	Generated  string
 	Default    string
 	DefaultOID uint32
-	// LibraryDigests is the primary's result of slipstream.digest_libraries for a stored generated column.
-	LibraryDigests LibraryDigests
 	// MissingValue is attmissingval: the value of rows that precede the column, as an array.
 	MissingValue string
 }
@@ -216,9 +214,6 @@ type MemberSignature struct {
 	Type, Target      Reference
 }
 
-// LibraryDigests is a result of slipstream.digest_libraries.
-type LibraryDigests map[string]int64
-
 // RangePart is the name of such a part. Schema is an OID of the primary.
 type RangePart struct {
 	Name   string
@@ -229,6 +224,8 @@ type RangePart struct {
 // Its other fields are read only by sql/store_login.sql.
 type configurationDefinition struct {
 	ServerSettings []ServerSetting
+	// Libraries is the primary's result of slipstream.describe_libraries.
+	Libraries map[string]string
 	// MonitorRoles are the built-in roles that pg_monitor inherits.
 	MonitorRoles []uint32
 	// BuiltinMemberships omit those that initdb grants.

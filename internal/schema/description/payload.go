@@ -242,7 +242,7 @@ func narrowStrings(value reflect.Value) {
 			}
 		}
 	case reflect.Map:
-		encoded, _ := value.Interface().(Fields) // The keys of LibraryDigests are ASCII.
+		encoded, _ := value.Interface().(Fields) // The map Libraries is only compared and printed.
 		for name, raw := range encoded {
 			encoded[name] = NarrowText(string(raw))
 		}

@@ -34,7 +34,7 @@ var storeFunctionScripts = []string{
 	"store_change_guard", "store_additions", "store_encoding",
 	"constants", "xml_constants", "tsquery_constants",
 	"deparse",
-	"bindings", "expression_trees", "library_digests",
+	"bindings", "expression_trees", "libraries", "store_libraries",
 	"store_export",
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles", "store_object_guard",
 	"extension_members",

@@ -39,6 +39,12 @@ func HasCopyingTable(ctx context.Context, store *pgx.Conn) (bool, error) {
 	return pgclient.QueryValue[bool](ctx, store, "SELECT count(*) > 0 FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
 }
 
+// ListDeferredCopies returns the tables whose copy must not begin, because their generated columns read a table that is changing.
+func ListDeferredCopies(ctx context.Context, store *pgx.Conn) ([]change.TableID, error) {
+	return pgclient.QueryRows(ctx, store, pgx.RowTo[change.TableID],
+		"SELECT slipstream.list_reference_system_users()::bigint FROM slipstream.get_reference_systems() WHERE NOT is_guarded")
+}
+
 func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
 	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[Table], `
 		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns,

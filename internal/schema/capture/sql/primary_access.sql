@@ -52,7 +52,7 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
         'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
-        'parameterPrivileges', slipstream.describe_parameter_privileges(),
+        'parameterPrivileges', slipstream.describe_parameter_privileges(), 'libraries', slipstream.describe_libraries(),
         'builtinMemberships', (SELECT jsonb_agg(m || jsonb_build_object('member', member::bigint) ORDER BY member, m)
             FROM (SELECT DISTINCT member FROM pg_auth_members WHERE member BETWEEN 11 AND 16383) b, slipstream.describe_memberships(b.member, true) m),
         -- This session may have started before an ALTER DATABASE.

@@ -174,7 +174,6 @@ BEGIN
             ELSE attmissingval::text END END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
-        'libraryDigests', CASE attgenerated WHEN 's' THEN slipstream.digest_libraries(d.adbin::text) END,
         'statisticsTarget', nullif(attstattarget, -1)::text,
         'options', (SELECT array_agg(o) FROM unnest(attoptions) o WHERE starts_with(o, 'n_distinct')),
         'storage', slipstream.describe_column_storage(attrelid, attnum),

@@ -10,7 +10,8 @@ BEGIN
         UNION ALL SELECT pg_catalog.format('DROP ROUTINE IF EXISTS %s CASCADE', oid::pg_catalog.regprocedure) FROM pg_catalog.pg_proc
             WHERE pronamespace = pg_catalog.to_regnamespace('slipstream') AND (proname = ANY ('{/* installed functions */}')
                 -- Earlier releases have created these.
-                OR proname IN ('capture_untriggered', 'describe_labels', 'get_request_lock_class', 'is_user_function', 'list_calls',
+                OR proname IN ('sample_zone', 'digest_all_zones', 'digest_stemmers', 'sort_texts', 'digest_text_functions',
+                    'capture_untriggered', 'describe_labels', 'get_request_lock_class', 'is_user_function', 'list_calls',
                     'list_unpublish_requests', 'unpublish_requested_tables'))
     LOOP
         EXECUTE statement;

@@ -47,6 +47,7 @@ BEGIN
     ELSIF NOT t.is_leaf THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is not replicated: %s', table_oid::regclass, violation), false)
         FROM slipstream.list_misrouting_tables() WHERE parent_oid = table_oid;
+        PERFORM slipstream.check_untrusted_partitions(table_oid);
     END IF;
     RETURN true;
 END $$;

@@ -34,3 +34,19 @@ BEGIN
         WHERE prosrc ~* 'transform|^geography_(area|length|perimeter|distance|dwithin|project|azimuth|centroid)'
            OR CASE WHEN slipstream.is_user_defined('pg_proc', p.oid) THEN slipstream.uses_reference_systems(slipstream.parse_function_calls(p.oid)) END);
 END $$;
+
+-- The state of spatial_ref_sys, or no row without PostGIS. is_guarded is set while its trigger is enabled.
+CREATE OR REPLACE FUNCTION slipstream.get_reference_systems() RETURNS TABLE (table_id oid, is_copying boolean, is_guarded boolean) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT id, state = 'copying',
+        EXISTS (SELECT FROM pg_trigger WHERE tgrelid = store_oid AND tgname = 'slipstream_reference_systems' AND tgenabled = 'A')
+    FROM slipstream.table_state WHERE store_oid = (SELECT c.oid FROM pg_extension JOIN pg_class c ON relname = 'spatial_ref_sys' AND relnamespace = extnamespace
+        WHERE extname = 'postgis' AND relkind = 'r');
+END $$;
+
+-- The IDs of the replicated tables with a generated column that can read spatial_ref_sys.
+CREATE OR REPLACE FUNCTION slipstream.list_reference_system_users() RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+    SELECT DISTINCT id FROM (SELECT id, adbin FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum AND attgenerated = 's'
+        JOIN slipstream.table_state ON store_oid = adrelid AND is_leaf AND state <> 'unreplicated' OFFSET 0) e
+    WHERE slipstream.uses_reference_systems(adbin::text)
+$$;
