@@ -47,3 +47,32 @@ until the table's next change or the replica's next start, so after a rename eac
 `TestKnownIssueOfUnsampledLibrary` shows a difference that no sample finds.
 
 **Cost.** For each batch with such rows, a round trip to the primary and another evaluation on both servers, which was not timed. An unreachable primary delays apply by up to 5 s, and then leaves the table to a copy.
+
+## Versions replaced the samples
+
+Samples could never be complete: a changed French stemmer and any difference of GEOS went unseen, and so did an abbreviation that only the writer had redefined.
+
+**Fix.** A value is trusted only if each library that its expression uses has the primary's version. Otherwise the primary confirms every row, and a table that it cannot confirm is refused.
+The samples, the patterns of affected inputs, the JSON extraction and the replica's monitor are gone.
+
+| Decision | Reason |
+|---|---|
+| The versions are in the database's description, not in each column's | A relay renews it before its first heartbeat, so a restart or a failover needs no polling. DDL no longer samples anything. Reading them takes 2 ms. |
+| A list of functions that no version changes | Otherwise `price * quantity` would need a round trip under another major version, and a comparison of an enum would refuse its table. An omission from the list is safe. |
+| A change on the primary copies the tables | Confirmation asks the primary of today. A replica that replays older rows would have them confirmed by the wrong version. |
+| Apply compares GEOS and PROJ, through the protocol's function call by OID | SQL can call `postgis_geos_version` only by name, and the owner of its schema can exchange that name during parsing, to run code as Slipstream's role. A temporary function that binds the OID needs a write, which a seed's snapshot cannot make. A new table on the primary would make relays of the last release report an alteration. |
+| PostGIS's last known versions hold during an outage of the primary | These tables are ordinary, and a failover must not cause their copies. |
+| The zone arguments are cut from the deparsed expression and evaluated for each row | A pattern on the inputs matches `Australia/West`, and misses a computed abbreviation. |
+
+**glibc without a version.** `pg_collation_actual_version` is NULL for `C.UTF-8`, and a minimal host has no other locale. A digest of the case mappings of 260,000 code points took 112 ms,
+too much for each poll. Treating the version as always different would confirm every `lower()` on such hosts. The platform in `version()` stands for it, which misses one binary on two such hosts with different glibc.
+
+**Limits that no rule on these sources removes.** In each case two writers produce the same message with different stored values, so only carrying the values would tell them apart.
+
+- On PostgreSQL 18, `SET TimeZone = 'UTC+3'` makes `timestamptz '2020-01-01 00:00+00' AT TIME ZONE 'UTC'` give 21:00; on 15 it gives 00:00 (both tried). Refusing `'UTC'` would refuse the most common generated time. `'Etc/UTC'` is safe.
+- After a package update without a restart, old and new sessions of the primary have different time zone data or GEOS.
+
+**Cost.** A round trip for each batch of a table with a zone other than UTC or with a PostGIS function, and under other versions for most generated columns. A constant abbreviation now refuses its table, and each row with one causes a copy.
+
+**Tests.** `TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries`, `TestEveryRowIsConfirmedUnderAnotherMajorVersion`, `TestPostGISGeneratedColumnNeedsThePrimarysLibraries`,
+`TestAbbreviationOfATimeZoneIsNeverTrusted`, `TestRowWithAbbreviationIsComparedWithTheStoredValue`. The tests of the samples and patterns went with them.

@@ -12,3 +12,10 @@ It begins before apply resumes, lasts through later copies, and is installed at 
 **Cost.** Reads through the parent fail even if they need only intact partitions. Those stay readable by name.
 
 **Still open**, by reading the code: while a partition is copied for another reason, its violation is unknown until the copy reaches the row.
+
+## A partition whose rows have not been seen
+
+A violation is unknown while a partition is copied, excluded or refused for another reason. So a partitioned table whose key depends on a library that differs, or on a time zone, keeps its guard,
+and that guard fails while any partition below that key is not ready. Its ancestors do the same. Installing the guard at each change of a partition's state would have needed a hook in every transition.
+
+**Test.** `TestParentIsRefusedWhileAPartitionIsUncheckedUnderOtherLibraries`. **Cost.** Each plan through such a table reads `slipstream.table_state`.

@@ -17,3 +17,13 @@ But every such copy would then rebuild the indexes and copy the tables that use 
 **Test.** `TestPostGISRedefinedReferenceSystemIsFollowed`.
 
 **Cost.** Each such write restarts apply, and rebuilds those indexes and tables whichever SRID they use.
+
+## Closed by three invariants
+
+`reference_systems.go` states them. The trigger is disabled at every copy of the table too. While it is disabled no user of the table is readable or built, and it is enabled only at a start of apply.
+
+**Why the restart comes last.** The first design restarted apply when the trigger was disabled, and then had to keep every session from evaluating a projection until it was enabled again.
+Inline index builds and shadow tables evaluate them, and `resync` runs beside apply, so each needed its own rule. With the restart at the end, whatever a session has cached meanwhile is gone.
+
+**Cost.** One more restart of apply after `CREATE EXTENSION postgis`, after a redefinition and after a copy of `spatial_ref_sys`. All background index builds wait until then.
+The test now also has two redefinitions during a catch-up and a `resync`, on both sources.
