@@ -101,6 +101,7 @@ type Config struct {
 	StoreLog        *serverlog.Log
 	ParallelWorkers ParallelWorkerFinder
 	Routers         RouterConfig
+	Primary         PrimaryReader
 
 	// interruptTimeout replaces the constant of that name in a test that must outlast a pause of the machine.
 	interruptTimeout time.Duration

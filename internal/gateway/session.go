@@ -43,6 +43,7 @@ type session struct {
 	// socket is the TCP connection under client. Other goroutines only set its deadlines.
 	socket *transport.Socket
 	client net.Conn
+	dump   dumpState
 
 	clientReader         pgwire.MessageReader
 	clientOutput         []byte

@@ -143,7 +143,8 @@ BEGIN
                 WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
             -- pg_dump 18 reads all sequences in one query, and then fails on the NULL of each one that it has to dump.
             ('pg_get_sequence_data', $$SELECT NULL::bigint, slipstream.refuse(reason)
-                FROM unnest('{sequence values are not replicated}'::text[]) reason WHERE slipstream.current_setting('application_name', false) <> 'pg_dump'$$),
+                FROM unnest('{sequence values are not replicated}'::text[]) reason
+                WHERE slipstream.current_setting('slipstream_store.shows_catalogs', true) IS DISTINCT FROM 'on'$$),
             ('pg_get_serial_sequence', 'SELECT coalesce(pg_catalog.slipstream_builtin_pg_get_serial_sequence($1, $2),
                 slipstream.find_serial_sequence($1::pg_catalog.regclass, $2::pg_catalog.name))'),
             ('pg_control_system', $$

@@ -125,7 +125,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	if name := truncateName(next.Name); next.Command == statement.CommandExecute && !s.checkParameterTypes(name, s.findStatement([]byte(name))) {
 		return
 	}
-	t.hasStatement = true
+	if t.hasStatement = true; !s.prepareDumpStatement(next) {
+		return
+	}
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error. An integer limit needs EXECUTE on int8.
 		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT '1'"}, responseDiscard)

@@ -91,7 +91,7 @@ func TestGroupingByKeyThatIsNotBuilt(t *testing.T) {
 		CREATE POLICY known ON sales.item USING (name IN (SELECT name FROM customer GROUP BY id))`)
 	p.checkNoObjectFailed()
 	p.checkSameResult("SELECT concat(count(*), get_code(), (SELECT count(*) FROM sales.summary)) FROM summary")
-	if count := pgtest.QueryValue[int](t, p.store, "SELECT count(*) FROM pg_constraint WHERE conrelid = 'public.customer'::regclass AND contype = 'p'"); count != 0 {
+	if count := pgtest.QueryValue[int](t, p.store, "SELECT count(*) FROM ONLY pg_constraint WHERE conrelid = 'public.customer'::regclass AND contype = 'p'"); count != 0 {
 		t.Errorf("table customer has %d primary keys before the build of the index, expected 0", count)
 	}
 }

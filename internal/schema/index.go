@@ -44,11 +44,11 @@ type storeIndex struct {
 
 func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]storeIndex, error) {
 	indexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
-		SELECT c.oid, relname::text, indisunique, coalesce(contype::text, ''),
+		SELECT c.oid, relname::text, indisunique AND indimmediate, coalesce(contype::text, ''),
 		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = $1))),
 		       coalesce(slipstream.find_impure_function('pg_class', c.oid), '')
 		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-		LEFT JOIN pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
+		LEFT JOIN ONLY pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
 		WHERE indrelid = $1`, tableOID)
 	byName := make(map[string]storeIndex, len(indexes))
 	for _, index := range indexes {
@@ -234,7 +234,7 @@ func (s session) discardIndex(ctx context.Context, table change.TableID, oid uin
 	if err := s.dropStoreIndex(ctx, oid); err != nil {
 		return err
 	}
-	return s.deleteForeignKeys(ctx, []uint32{uint32(table)}) // One can name the index.
+	return s.followDroppedIndexes(ctx, uint32(table))
 }
 
 // dropIndex leaves the index to RunMaintenance if dropping it now would have to end readers.

@@ -27,7 +27,7 @@ const (
 )
 
 // RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
-// concurrently, adds foreign keys, follows the primary's default compression, and removes guards that no
+// concurrently, gives the planner foreign keys, follows the primary's default compression, and removes guards that no
 // snapshot needs. It returns when ctx ends, or a *RejectedRowError if apply has to start again (reference_systems.go).
 //
 // A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
@@ -43,7 +43,7 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		isRetried := map[extensionFailure]bool{}
 		var guardSchedule catalogscan.Schedule // Each sequence has a guard.
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(setDefaultCompression(ctx, s), s.exec(ctx, "SELECT slipstream.drop_retired_files()"), addForeignKeys(ctx, s, &foreignKeySchedule),
+			return errors.Join(setDefaultCompression(ctx, s), s.exec(ctx, "SELECT slipstream.drop_retired_files()"), addPlannerForeignKeys(ctx, s, &foreignKeySchedule),
 				guardSchedule.RunIfDue(ctx, s.conn, func() error {
 					return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s), retryExtensionFailures(ctx, s, options, isRetried))
 				}))
@@ -310,7 +310,10 @@ func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIn
 		if err := s.renameIndex(ctx, built.OID, index.Name); err != nil {
 			return err
 		}
-		return s.setIndexRole(ctx, built.OID, false, described.Constraint)
+		if err := s.setIndexRole(ctx, built.OID, false, described.Constraint); err != nil {
+			return err
+		}
+		return s.displayRelations(ctx, described.parent)
 	})
 	if failure != "" {
 		return m.recordFailure(ctx, s, index, pgclient.UnsupportedError(failure))

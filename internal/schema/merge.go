@@ -147,7 +147,8 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		r.add(o)
 	}
 	isWritten := e.Mode == description.ModeSet || e.Mode == description.ModePatch
-	if !isWritten && !r.payload.Includes(o.writer) || e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() {
+	if !isWritten && !r.payload.Includes(o.writer) ||
+		e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() && o.Class != description.ClassIndex {
 		return nil
 	}
 	if e.Earlier != nil && o.previous != nil {

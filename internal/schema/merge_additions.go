@@ -229,6 +229,8 @@ func (a *additionRun) changesOnlyColumnProperties(e *description.Entry, stored *
 func (a *additionRun) isNewOrUnchanged(e *description.Entry, stored *object) bool {
 	index, isJoined := a.entryIndexes[e.Key()]
 	switch {
+	case isConstraintList(e.Key()): // Only the last one matters.
+		return true
 	case isJoined && e.Class == description.ClassMembers:
 		earlier := a.joined.Entries[index].Definition
 		return bytes.Equal(earlier["parents"], e.Definition["parents"]) && bytes.Equal(earlier["children"], e.Definition["children"])

@@ -87,7 +87,7 @@ func describesOnly(p *description.Payload, relations []uint32) bool {
 	})
 }
 
-// getRelation returns the OID of the relation that e describes, or whose rows, column, index or foreign keys it does. Otherwise it returns 0.
+// getRelation returns the OID of the relation that e describes, or whose rows, column, index or constraints it does. Otherwise it returns 0.
 func getRelation(e *description.Entry) uint32 {
 	switch e.Class {
 	case description.ClassRelation, description.ClassColumn, description.ClassMembers, description.ClassReplication, description.ClassLoad, description.ClassLoaded, description.ClassEmpty, description.ClassRewrite:
@@ -95,7 +95,7 @@ func getRelation(e *description.Entry) uint32 {
 	case description.ClassIndex:
 		return e.Parent
 	case description.ClassComment:
-		return choose(e.Sub == foreignKeysSub, e.OID, 0)
+		return choose(e.Sub == constraintListSub, e.OID, 0)
 	default:
 		return 0
 	}

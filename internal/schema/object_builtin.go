@@ -2,12 +2,14 @@ package schema
 
 import (
 	"context"
+	"embed"
 	"errors"
 	"fmt"
 	"strings"
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/script"
 	"slipstream/internal/sqltext"
 )
 
@@ -87,7 +89,7 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	// The signature can name a type that the store lacks, which is an error before version 16.
 	if _, err := r.attempt(ctx, func() error {
 		return r.conn.QueryRow(ctx, `
-			SELECT coalesce(max(p.oid), 0), coalesce(bool_or($4 <> `+readSQL("function_behavior")+` AND $5 = coalesce((
+			SELECT coalesce(max(p.oid), 0), coalesce(bool_or($4 <> `+script.Read(embed.FS{}, "function_behavior")+` AND $5 = coalesce((
 				SELECT extversion FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
 				WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '')), false)
 			FROM pg_proc stored, slipstream.get_original_function(stored) p WHERE stored.oid = CASE WHEN $1::oid < $2 THEN $1 ELSE to_regprocedure($3) END`,

@@ -130,7 +130,7 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	if err != nil {
 		return nil, err
 	}
-	if err := r.detachTypedTables(ctx, relation); err != nil {
+	if err := cmp.Or(r.clearDisplayedFlags(ctx, relation.storeOID), r.detachTypedTables(ctx, relation)); err != nil {
 		return nil, err
 	}
 	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
@@ -509,7 +509,7 @@ func (r *reconciler) setNotNull(ctx context.Context, table *object) error {
 }
 
 // reconcileDefaults sets defaults, for display: apply supplies every column. A default that the
-// store cannot parse, or that calls user-defined code, is left out.
+// store cannot parse, or that calls user-defined code, is left to updateDisplay.
 func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name string, columns []*object) error {
 	for _, column := range columns {
 		if column.Generated != "" || column.failure != "" || column.received["default"] == nil || !column.isColumnAltered() {
@@ -543,7 +543,7 @@ func (r *reconciler) checkDefault(ctx context.Context, table, column *object) er
 	var number int
 	var userFunction string
 	if err := r.conn.QueryRow(ctx, `SELECT coalesce(max(attnum), 0), coalesce(max(slipstream.find_user_function(d.tableoid, d.oid)), '')
-		FROM pg_attribute JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum WHERE attrelid = $1 AND attname = $2`,
+		FROM pg_attribute JOIN ONLY pg_attrdef d ON adrelid = attrelid AND adnum = attnum WHERE attrelid = $1 AND attname = $2`,
 		table.storeOID, column.Name).Scan(&number, &userFunction); number == 0 {
 		return err
 	} else if userFunction != "" {

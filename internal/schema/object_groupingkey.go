@@ -17,7 +17,7 @@ import (
 // declareKeySQL gives the table $1 a primary key without an index on the columns $2, unless it has a primary key.
 const declareKeySQL = `
 SELECT slipstream.insert_key_constraint($1, 0, 'slipstream_declared_key', 'p', ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::name[])))
-WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = $1 AND contype = 'p')`
+WHERE NOT EXISTS (SELECT FROM ONLY pg_constraint WHERE conrelid = $1 AND contype = 'p')`
 
 // runWithDeclaredKeys runs parse, which parses statement. The caller rolls back if it fails.
 func (r *reconciler) runWithDeclaredKeys(ctx context.Context, bindings []description.Binding, statement string, parse func() error) error {

@@ -24,7 +24,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || isLinked {
 		return err
 	}
-	if err := r.prepareChange(ctx, child); err != nil {
+	if err := cmp.Or(r.prepareChange(ctx, child), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {
 		return err
 	}
 	// Attaching locks and scans the default partition.
@@ -72,7 +72,7 @@ func (r *reconciler) dropLink(ctx context.Context, parent, link *object) error {
 	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || !isLinked {
 		return err
 	}
-	if err := cmp.Or(r.excludeReaders(ctx, parent), r.excludeReaders(ctx, child)); err != nil {
+	if err := cmp.Or(r.excludeReaders(ctx, parent), r.excludeReaders(ctx, child), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {
 		return err
 	}
 	altered, named, action := child, parent, "NO INHERIT "

@@ -289,7 +289,7 @@ func (p *pair) replayInsert(relation *pglogrepl.RelationMessage, tuple *pglogrep
 		if expected := change.HashLayout(names, typeOIDs); table.Layout != expected {
 			p.t.Fatalf("table %s has layout %x of %q; the change has %x of %q", table.Name, table.Layout, table.Columns, expected, names)
 		}
-		pgtest.Exec(p.t, p.store, fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", formatTableName(table), formatColumnList(table), strings.Join(values, ", ")))
+		pgtest.Exec(p.t, p.store, fmt.Sprintf("INSERT INTO %s %s OVERRIDING SYSTEM VALUE VALUES (%s)", formatTableName(table), formatColumnList(table), strings.Join(values, ", ")))
 	}
 }
 

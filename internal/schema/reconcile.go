@@ -129,6 +129,8 @@ type reconciler struct {
 	tables   map[uint32]*tableChange
 	// revisedTables are the results of recordTypeRename.
 	revisedTables []change.TableID
+	// redisplayed are further relations for updateDisplay.
+	redisplayed []uint32
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
 	// libraryDifferences is nil until loadLibraryDifferences has run.
@@ -163,13 +165,13 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
 		r.recordIndexedFunctions, r.reconcileRoles,
-		r.removeForeignKeys, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
+		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,
 		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables,
 		r.guardUntrustedParents, r.followReferenceSystems, r.attachTypedTables, r.reconcileStatistics,
-		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
+		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.updateDisplay, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {
@@ -188,7 +190,7 @@ func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	depths := map[*object]int{}
 	for _, o := range r.changed {
 		hasOnlyNewOwningColumn := len(o.received) == 1 && o.received["ownedBy"] != nil
-		if o.hasOnlyNewPrivileges() || hasOnlyNewOwningColumn || o.Class == description.ClassComment && o.Sub == foreignKeysSub {
+		if o.hasOnlyNewPrivileges() || hasOnlyNewOwningColumn || isConstraintList(o.ObjectKey) {
 			continue
 		}
 		var err error

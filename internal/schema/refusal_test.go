@@ -229,7 +229,8 @@ func TestKeyColumns(t *testing.T) {
 			t.Errorf("table %s is %s with key %q, expected ready with %q", name, table.State, table.KeyColumns, expected)
 		}
 	}
-	unique := p.queryLines(p.reader, "SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE indisunique AND relnamespace = 'public'::regnamespace")
+	unique := p.queryLines(p.reader, "SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class c ON c.oid = indrelid "+
+		"WHERE indisunique AND indimmediate AND relnamespace = 'public'::regnamespace")
 	if expected := []string{"by_index_b_key", "full_key_pkey"}; !slices.Equal(unique, expected) {
 		t.Errorf("unique indexes %q, expected %q", unique, expected)
 	}

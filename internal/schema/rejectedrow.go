@@ -216,7 +216,7 @@ func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID,
 			return false, err
 		}
 	}
-	return true, s.deleteForeignKeys(ctx, []uint32{uint32(table)}) // One can name an index.
+	return true, s.followDroppedIndexes(ctx, uint32(table))
 }
 
 // refuseTable moves a table to Unreplicated and empties it. It leaves an unreplicated or unknown table alone.

@@ -111,5 +111,8 @@ func FinishSeed(ctx context.Context, store *pgx.Conn, options Options) error {
 	if err := r.reconcile(ctx); err != nil {
 		return err
 	}
+	if err := r.exec(ctx, "SELECT slipstream.display_all()"); err != nil {
+		return err
+	}
 	return createReplicaIndexes(ctx, store, options)
 }

@@ -208,8 +208,8 @@ type predictedIndex struct {
 const templateIndexesSQL = `
 SELECT slipstream.get_index_body(indexrelid, indrelid), coalesce(slipstream.get_index_expressions(i), ''), ARRAY(
 	SELECT attname::text FROM generate_series(0, indnkeyatts - 1) n JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[n]
-	WHERE indisunique OR indisprimary ORDER BY n), starts_with(relname, '` + RowIndexPrefix + `')
-FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND indisvalid ORDER BY indisunique DESC`
+	WHERE indisunique AND indimmediate OR indisprimary ORDER BY n), starts_with(relname, '` + RowIndexPrefix + `')
+FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND indisvalid ORDER BY indisunique AND indimmediate DESC`
 
 func (b *shadowBuilder) predictIndexes(ctx context.Context) (indexes []predictedIndex, _ error) {
 	for _, index := range b.predicted.indexes {

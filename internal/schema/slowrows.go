@@ -27,7 +27,7 @@ func (s session) suspendSlowTable(ctx context.Context, id change.TableID, positi
 	}
 	// The row index of a large keyless table can lack newer columns. The catch-up builds a complete one.
 	rowIndexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], `SELECT indexrelid FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid
-		WHERE id = $1 AND NOT indisunique AND slipstream.is_lookup_index(indexrelid)`, uint32(id))
+		WHERE id = $1 AND NOT (indisunique AND indimmediate) AND slipstream.is_lookup_index(indexrelid)`, uint32(id))
 	if len(rowIndexes) > 0 {
 		err = s.retireIndex(ctx, rowIndexes[0])
 	}

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,7 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
@@ -76,6 +79,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 			OR class = 'extension' AND error <> '' AND NOT definition ?& '{memberSignatures,memberNames}'
 			OR class = 'type' AND definition ->> 'kind' = 'r' AND NOT definition ? 'multirange'
 			OR class = 'function' AND definition ->> 'kind' = 'a' AND strpos(definition ->> 'create', '`+movingAggregateClause+`') = 0
+		UNION SELECT 'comment', oid, -1 FROM slipstream.list_tables_without_constraint_list() oid
 		ORDER BY oid`)
 	if len(unchecked) == 0 {
 		clear(d.dueTimes)
@@ -113,7 +117,13 @@ func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []d
 		batchCtx, cancel := context.WithTimeout(ctx, repeatTimeout)
 		_, batchError := primary.Exec(batchCtx, "SELECT slipstream.repeat_descriptions($1, $2, $3), slipstream.complete_descriptions($4, $5)",
 			oids[description.ClassRelation], oids[description.ClassFunction], oids[description.ClassPolicy], oids[description.ClassType], oids[description.ClassExtension])
+		if tables := oids[description.ClassComment]; tables != nil && batchError == nil {
+			_, batchError = primary.Exec(batchCtx, "SELECT slipstream.repeat_constraint_lists($1)", tables)
+		}
 		cancel()
+		if serverError, ok := errors.AsType[*pgconn.PgError](batchError); ok && serverError.Code == pgerrcode.UndefinedFunction {
+			return batchError // No relay has been upgraded yet.
+		}
 		if err = cmp.Or(err, batchError); batchError == nil {
 			d.postpone(batch, repeatTimeout)
 		}

@@ -13,7 +13,7 @@ import (
 const listAmbiguousKeysSQL = `
 SELECT ARRAY(SELECT DISTINCT other.indrelid FROM pg_index other
 	WHERE (other.indnkeyatts > 1 OR other.indclass[0] NOT IN (SELECT oid FROM pg_opclass WHERE opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree')))
-	AND EXISTS (SELECT FROM pg_index key WHERE key.indrelid = other.indrelid AND key.indisunique AND key.indnkeyatts = 1
+	AND EXISTS (SELECT FROM pg_index key WHERE key.indrelid = other.indrelid AND key.indisunique AND key.indimmediate AND key.indnkeyatts = 1
 		AND key.indkey[0] = ANY (other.indkey[0:other.indnkeyatts - 1]) AND (key.indkey[0], key.indclass[0]) <> (other.indkey[0], other.indclass[0]) OFFSET 0)
 	ORDER BY 1)`
 

@@ -55,6 +55,8 @@ type column struct {
 	IsBinary               bool
 	// IsStored is set if that text is the one of package storedvalue.
 	IsStored bool
+	// IsAlwaysIdentity is set if an UPDATE cannot assign the column.
+	IsAlwaysIdentity bool
 	// BaseType is Type without its domains, and zero under a nondeterministic collation.
 	BaseType uint32
 	// InnerType is Type without its domains, arrays and ranges. InnerKind is its typtype.
@@ -67,7 +69,7 @@ type column struct {
 
 var listColumnsSQL = `
 SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
-	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0, ` + storedvalue.TypeCondition + `,
+	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0, ` + storedvalue.TypeCondition + `, a.attidentity = 'a',
 	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid ELSE nested.types[1] END,
 	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
 	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),
@@ -94,7 +96,7 @@ LEFT JOIN LATERAL (
 			WHERE amopfamily = class.opcfamily AND amoplefttype = class.opcintype AND amoprighttype = class.opcintype ORDER BY amopstrategy) AS operators
 	FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
 	CROSS JOIN LATERAL (SELECT opcfamily, opcintype FROM pg_opclass WHERE oid = i.indclass[n] OFFSET 0) class
-	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indkey[n] = a.attnum
+	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indimmediate AND i.indkey[n] = a.attnum
 	ORDER BY i.indisreplident DESC, i.indisprimary DESC, n LIMIT 1) key ON true
 WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
 

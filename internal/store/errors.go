@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -43,6 +44,8 @@ func IsPermanent(err error) bool {
 		return false
 	case "XX":
 		return !postgres.IsCatalogRace(serverErr.Code, serverErr.Message)
+	case "42": // A column has become GENERATED ALWAYS since the statement was built.
+		return serverErr.Code != pgerrcode.GeneratedAlways
 	case "58": // An I/O error can pass, but a missing file does not return.
 		return serverErr.Code == "58P01"
 	}

@@ -164,12 +164,18 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 		returning = " RETURNING " + results
 	}
 	var assignments []string
+	newValues := make([]string, len(d.columns))
 	for index, assigned := range d.columns {
 		if (key.unchanged == "" || key.unchanged[index] == 0) && (key.kind == rowset.Move || !slices.Contains(d.key, index)) {
-			assignments = append(assignments, assigned.QuotedName+" = "+built.addColumn(assigned, len(d.key)+index))
+			newValues[index] = built.addColumn(assigned, len(d.key)+index)
+			assignments = append(assignments, assigned.QuotedName+" = "+newValues[index])
 		}
 	}
 	built.description = "UPDATE of " + d.name
+	if d.assignsIdentity(newValues) {
+		built.sql = d.formatIdentityUpdate(built, newValues, condition, results)
+		return
+	}
 	if len(assignments) == 0 {
 		// Nothing changes, but the rows must exist.
 		built.sql = fmt.Sprintf("SELECT %s FROM ONLY %s AS target, %s WHERE %s", results, d.name, built.formatSource(), condition)

@@ -1,12 +1,10 @@
 package access
 
 import (
-	"errors"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func TestSerialSequencesMatchThePrimary(t *testing.T) {
@@ -28,14 +26,7 @@ func TestSerialSequencesMatchThePrimary(t *testing.T) {
 		"SELECT attidentity = 'd' FROM pg_attribute WHERE attrelid = 'item'::regclass AND attname = 'extra'":     "t",
 		"SELECT is_identity FROM information_schema.columns WHERE table_name = 'item' AND column_name = 'extra'": "YES",
 	} {
-		if actual := c.query(c.PrimaryDSN, sql); actual != expected {
-			t.Errorf("the primary: %s: got %q, expected %q", sql, actual, expected)
-		}
-		var checkErr error
-		if actual := c.query(c.replicaDSN, sql); actual != expected {
-			checkErr = errors.New(actual)
-		}
-		testsupport.ExpectKnownIssue(t, "Some catalogs describe the store", "^(f|NO)$", checkErr)
+		c.checkBoth("", sql, expected)
 	}
 	// Earlier releases have not stored this field.
 	pgtest.Exec(t, c.ConnectStore(t, 0), "UPDATE slipstream.object SET definition = definition - 'ownedBy' WHERE definition ? 'ownedBy'")

@@ -230,6 +230,7 @@ func (e *episode) compareServers() {
 		}
 		e.compareQueries(role, queries)
 	}
+	e.compareMetadata("postgres")
 	e.checkSeedCounts()
 	if e.Failed() {
 		e.FailNow()

@@ -71,8 +71,10 @@ type Definition struct {
 	StatisticsTarget string
 	// Text is a comment.
 	Text string
-	// ForeignKeys is the list that sql/store_foreign_keys.sql reads.
-	ForeignKeys json.RawMessage
+	// The remaining fields are those of capture/sql/primary_constraints.sql. Identities has attidentity by attribute number.
+	ForeignKeys, Constraints, KeyConstraint json.RawMessage
+	Identities                              map[string]string
+	IsUnique, HasTriggers                   *bool
 }
 
 // Values of a relation's Kind.

@@ -124,7 +124,7 @@ BEGIN
         || jsonb_build_object('kind', relkind, 'privileges', slipstream.describe_privileges(relacl),
             'member', CASE relkind WHEN 'c' THEN slipstream.is_extension_member('pg_type', reltype) ELSE slipstream.is_extension_member('pg_class', c.oid) END,
             'isPreexisting', own_only AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1 AND NOT slipstream.is_own(xmin) OFFSET 0),
-            'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity,
+            'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity, 'isUnlogged', relpersistence = 'u',
             'ofType', CASE WHEN reloftype <> 0 THEN (SELECT typrelid::bigint FROM pg_type WHERE oid = reloftype) END)
         || slipstream.describe_system_columns(c.oid) || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce(slipstream.describe_view_query(c.oid, own_only), '{}')
@@ -211,7 +211,7 @@ CREATE OR REPLACE FUNCTION slipstream.describe_statistics_row(s pg_statistic_ext
     SELECT jsonb_build_object('name', s.stxname, 'schema', s.stxnamespace::bigint, 'statisticsTarget', nullif(s.stxstattarget, -1)::text)
 $$;
 
--- All indexes, statistics objects and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
+-- All indexes, statistics objects and constraints of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
 CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -225,14 +225,7 @@ BEGIN
         'children', ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = t.oid)))
     FROM unnest(oids) t(oid);
 
-    RETURN QUERY
-    SELECT slipstream.make_entry('observe', 'comment', t.oid, -1, t.oid, jsonb_build_object('foreignKeys', ARRAY(
-        SELECT jsonb_build_object('name', conname, 'table', confrelid::bigint, 'columns', conkey, 'referencedColumns', confkey,
-            'properties', jsonb_build_object('condeferrable', condeferrable, 'condeferred', condeferred, 'convalidated', convalidated,
-                'confupdtype', confupdtype, 'confdeltype', confdeltype, 'confmatchtype', confmatchtype,
-                'conenforced', coalesce(to_jsonb(k) -> 'conenforced', 'true')))
-        FROM pg_constraint k WHERE conrelid = t.oid AND contype = 'f' AND conparentid = 0 ORDER BY conname)))
-    FROM unnest(oids) t(oid);
+    RETURN QUERY SELECT slipstream.describe_constraint_lists(oids);
 
     RETURN QUERY
     SELECT slipstream.make_entry(CASE WHEN slipstream.is_own(c.xmin) THEN 'set' ELSE 'observe' END, 'index', c.oid, 0, indrelid,
@@ -243,7 +236,7 @@ BEGIN
                 THEN (indkey::int2[])[0:indnkeyatts - 1] END,
             'identity', indisreplident,
             'constraint', (SELECT contype FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid
-                AND contype IN ('p', 'u') AND NOT indisexclusion)))
+                AND contype IN ('p', 'u') AND NOT indisexclusion)) || slipstream.describe_uniqueness(i))
     FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
     WHERE indrelid = ANY (oids) AND indexrelid <> ALL (described_indexes) AND (indisvalid OR relkind = 'I');
 

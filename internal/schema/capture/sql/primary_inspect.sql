@@ -19,7 +19,7 @@ BEGIN
     SELECT array_agg(c.oid) INTO written FROM related c WHERE c.oid <> ALL (array_remove(relations, NULL))
       AND (EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
-        OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
+        OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0));
     IF written IS NOT NULL THEN
         -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
@@ -254,6 +254,9 @@ BEGIN
         IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' THEN
             entries := entries || ARRAY(SELECT slipstream.describe_detached_columns(tables) FROM slipstream.list_detached_tables(relations) tables WHERE tables <> '{}');
         END IF;
+    END IF;
+    IF event <> 'table_rewrite' AND tag NOT IN ('GRANT', 'REVOKE', 'COMMENT') THEN
+        entries := entries || ARRAY(SELECT slipstream.describe_affected_constraint_lists(event, tag, relations));
     END IF;
 END $$;
 

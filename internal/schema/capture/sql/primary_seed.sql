@@ -12,7 +12,7 @@ BEGIN
         BEGIN
             IF class = 'relation' THEN
                 entries := ARRAY(SELECT slipstream.describe_relations(oids, false)
-                    UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(oids, 'rpm')));
+                    UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(oids, 'rpfm')));
             ELSE
                 entries := ARRAY(SELECT slipstream.describe_objects(class, oids, false));
             END IF;
@@ -42,6 +42,7 @@ BEGIN
     RETURN QUERY SELECT slipstream.describe_secrets();
     RETURN QUERY SELECT slipstream.describe_replication(relations);
     RETURN QUERY SELECT slipstream.describe_comments(relations, NULL);
+    RETURN QUERY SELECT slipstream.describe_constraint_lists(slipstream.list_views_with_triggers());
     RETURN QUERY SELECT slipstream.describe_batch(slipstream.get_class(tableoid), array_agg(oid), timeout)
     FROM (SELECT tableoid, oid FROM pg_namespace UNION ALL SELECT tableoid, oid FROM pg_extension UNION ALL SELECT tableoid, oid FROM pg_type
         UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator

@@ -92,7 +92,7 @@ BEGIN
             PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, pg_current_snapshot(), '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
         END;
     END IF;
-    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|DEFAULT PRIVILEGES' THEN
+    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|DEFAULT PRIVILEGES' THEN
         RETURN;
     END IF;
     BEGIN

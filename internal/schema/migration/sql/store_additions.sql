@@ -17,7 +17,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY WITH RECURSIVE dependent(catalog_oid, object_oid) AS (
         SELECT catalog::oid, unnest(oids)
-        UNION SELECT d.* FROM dependent, LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = catalog_oid AND refobjid = object_oid
+        UNION SELECT d.* FROM dependent, LATERAL (SELECT classid, objid FROM ONLY pg_depend WHERE refclassid = catalog_oid AND refobjid = object_oid
             UNION ALL SELECT 'pg_class'::regclass::oid, polrelid FROM pg_policy WHERE catalog_oid = 'pg_policy'::regclass AND oid = object_oid
             UNION ALL SELECT 'pg_class'::regclass::oid, ev_class FROM pg_rewrite WHERE catalog_oid = 'pg_rewrite'::regclass AND oid = object_oid
             UNION ALL SELECT 'pg_class'::regclass::oid, adrelid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum, attgenerated) = (adrelid, adnum, 'v')
@@ -36,7 +36,7 @@ BEGIN
     RETURN QUERY SELECT d.schema_oid, d.name FROM (
         SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
         UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef
+        UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT tableoid, oid, adbin::text FROM ONLY pg_attrdef
     ) caller(catalog, oid, tree), slipstream.list_dependent_names(catalog, ARRAY[oid]) d
     WHERE tree ~ tree_pattern;
 END $$;

@@ -8,9 +8,9 @@ DECLARE
 BEGIN
     FOR statement IN
         -- A foreign key without dependencies is for display only.
-        SELECT format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I CASCADE', name, conname) FROM pg_constraint k
+        SELECT format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I CASCADE', name, conname) FROM ONLY pg_constraint k
             WHERE conrelid = table_oid AND coninhcount = 0 AND conparentid = 0 AND (contype IN ('c', 'f', 'x') OR conindid = ANY (dropped_indexes))
-              AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)
+              AND EXISTS (SELECT FROM ONLY pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)
         UNION ALL SELECT format('DROP INDEX IF EXISTS %s CASCADE', indexrelid::regclass) FROM pg_index
             WHERE indrelid = table_oid AND indexrelid = ANY (dropped_indexes)
         UNION ALL SELECT format('DROP POLICY IF EXISTS %I ON %s', polname, name) FROM pg_policy WHERE polrelid = table_oid AND polname <> ALL (kept_policies)

@@ -101,9 +101,9 @@ DECLARE
 BEGIN
     SELECT * INTO i FROM pg_index WHERE indexrelid = index_oid;
     SELECT * INTO c FROM pg_class WHERE oid = index_oid;
-    SELECT * INTO existing FROM pg_constraint WHERE conrelid = i.indrelid AND conindid = index_oid AND contype IN ('p', 'u');
+    SELECT * INTO existing FROM ONLY pg_constraint WHERE conrelid = i.indrelid AND conindid = index_oid AND contype IN ('p', 'u');
     -- An index of a partitioned table is for display only. If it were live, every partition would get a copy.
-    UPDATE pg_index SET indisunique = is_unique, indisprimary = constraint_type = 'p', indislive = c.relkind = 'i', indisvalid = true
+    UPDATE pg_index SET indisunique = is_unique, indimmediate = true, indisprimary = constraint_type = 'p', indislive = c.relkind = 'i', indisvalid = true
     WHERE indexrelid = index_oid;
     UPDATE pg_class moved SET relnamespace = t.relnamespace FROM pg_class t -- SET SCHEMA moves only live indexes.
     WHERE moved.oid = index_oid AND t.oid = i.indrelid AND moved.relnamespace <> t.relnamespace;

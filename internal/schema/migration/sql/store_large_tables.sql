@@ -54,7 +54,7 @@ $$;
 
 -- Whether apply finds rows through the index.
 CREATE OR REPLACE FUNCTION slipstream.is_lookup_index(index_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT indisunique OR relname = 'slipstream_row_' || indrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = index_oid
+    SELECT indisunique AND indimmediate OR relname = 'slipstream_row_' || indrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = index_oid
 $$;
 
 -- Precedes the commit of an index that lacks the entries of its table's rows. A stream's speculative row can make it grow before it is filled.

@@ -112,6 +112,7 @@ DECLARE
     symbol text := CASE p.proname WHEN 'pg_is_in_recovery' THEN p.proname::text WHEN 'pg_last_wal_replay_lsn' THEN p.proname::text
         WHEN 'current_setting' THEN 'show_config_by_name' || repeat('_missing_ok', p.pronargs - 1)
         WHEN 'set_config' THEN 'set_config_by_name'
+        WHEN 'pg_get_constraintdef' THEN p.proname || repeat('_ext', p.pronargs - 1)
         WHEN 'age' THEN CASE oidvectortypes(p.proargtypes) WHEN 'xid' THEN 'xid_age' END
         WHEN 'row_security_active' THEN concat(p.proname, CASE oidvectortypes(p.proargtypes) WHEN 'text' THEN '_name' END)
         WHEN 'pg_has_role' THEN 'pg_has_role_' || replace(replace(replace(oidvectortypes(p.proargtypes), ', text', ''), 'oid', 'id'), ', ', '_') END;

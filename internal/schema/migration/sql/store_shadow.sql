@@ -30,7 +30,7 @@ DECLARE
     generated_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's');
     has_difference boolean;
 BEGIN
-    EXECUTE (SELECT format('INSERT INTO %s %s SELECT %s FROM %s', table_oid::regclass, '(' || names || ')', names, shadow_oid::regclass) FROM (
+    EXECUTE (SELECT format('INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s', table_oid::regclass, '(' || names || ')', names, shadow_oid::regclass) FROM (
         SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') c(names));
     IF generated_names IS NOT NULL THEN
         EXECUTE format('SELECT EXISTS (SELECT ROW(%1$s)::text COLLATE "C" FROM %2$s EXCEPT ALL SELECT ROW(%1$s)::text COLLATE "C" FROM ONLY %3$s)',
@@ -65,7 +65,7 @@ DECLARE
 BEGIN
     PERFORM slipstream.truncate_table(table_oid); -- A small table is emptied by DELETE, which leaves its index entries.
     SELECT array_agg(indexrelid), array_agg(slipstream.describe_index_entries(i)) INTO shadow_indexes, descriptions FROM pg_index i WHERE indrelid = shadow_oid AND indisvalid;
-    FOR table_index IN SELECT * FROM pg_index WHERE indrelid = table_oid ORDER BY indisunique DESC LOOP
+    FOR table_index IN SELECT * FROM pg_index WHERE indrelid = table_oid ORDER BY indisunique AND indimmediate DESC LOOP
         match_index := array_position(descriptions, slipstream.describe_index_entries(table_index));
         IF match_index IS NOT NULL AND table_index.indisvalid THEN
             PERFORM slipstream.exchange_files(table_index.indexrelid, shadow_indexes[match_index]);

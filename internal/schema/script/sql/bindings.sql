@@ -103,7 +103,7 @@ BEGIN
     ELSIF object_catalog = 'pg_constraint'::regclass THEN
         SELECT conbin INTO tree FROM pg_constraint WHERE oid = own_oid;
     ELSIF own_attribute_number <> 0 THEN
-        SELECT adbin, adrelid, tableoid, oid INTO tree, table_oid, part_catalog, part_oid FROM pg_attrdef WHERE adrelid = own_oid AND adnum = own_attribute_number;
+        SELECT adbin, adrelid, tableoid, oid INTO tree, table_oid, part_catalog, part_oid FROM ONLY pg_attrdef WHERE adrelid = own_oid AND adnum = own_attribute_number;
     ELSIF object_catalog = 'pg_class'::regclass THEN
         SELECT ev_action, tableoid, oid INTO tree, part_catalog, part_oid FROM pg_rewrite WHERE ev_class = own_oid AND rulename = '_RETURN';
         IF NOT FOUND THEN

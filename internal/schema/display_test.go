@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -9,13 +10,14 @@ import (
 const foreignKeySummarySQL = `SELECT format('%s %s %s %s', conrelid::regclass, conname, conindid::regclass, pg_get_constraintdef(oid))
 	FROM pg_constraint WHERE contype = 'f' AND conparentid = 0 AND connamespace <> 'slipstream'::regnamespace`
 
-// checkForeignKeys runs maintenance until the store has the primary's foreign keys.
+// checkForeignKeys compares them before and after maintenance has given them to the planner.
 func (p *pair) checkForeignKeys() {
 	p.t.Helper()
+	p.checkSameResult(foreignKeySummarySQL)
 	defer p.startMaintenance()()
 	expected := p.queryLines(p.primary, foreignKeySummarySQL)
-	pgtest.WaitUntil(p.t, "the store has as many foreign keys as the primary", func() bool {
-		return len(p.queryLines(p.reader, foreignKeySummarySQL)) >= len(expected)
+	pgtest.WaitUntil(p.t, "the planner has as many foreign keys as on the primary", func() bool {
+		return len(p.queryLines(p.reader, strings.Replace(foreignKeySummarySQL, "FROM", "FROM ONLY", 1))) >= len(expected)
 	})
 	p.checkSameResult(foreignKeySummarySQL)
 }
@@ -56,5 +58,27 @@ func TestForeignKeysAreShownAndInert(t *testing.T) {
 		p.copyTables()
 		p.checkForeignKeys()
 		p.checkMatch()
+	}
+}
+
+func TestDisplayedConstraintsAffectNeitherWritesNorPlans(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE FUNCTION fail() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RAISE $$evaluated$$; END';
+		CREATE TABLE item (id int PRIMARY KEY, code int NOT NULL UNIQUE CHECK (code > 0), amount int DEFAULT fail(), CHECK (amount <> fail()))`)
+	p.checkSameResult(`SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'item'::regclass
+		UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid = 'item'::regclass
+		UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'item'::regclass`)
+
+	pgtest.Exec(t, p.store, "INSERT INTO public.item (id, code) VALUES (1, -1), (2, -1); SET constraint_exclusion = on")
+	for sql, expected := range map[string]int{
+		"SELECT FROM public.item WHERE code < 0":                                   2,
+		"SELECT FROM public.item a LEFT JOIN public.item b USING (code)":           4,
+		"SELECT FROM public.item a JOIN public.item b USING (code)":                4,
+		"SELECT FROM public.item WHERE code IN (SELECT code FROM public.item)":     2,
+		"SELECT FROM (SELECT code, id FROM public.item GROUP BY code, id) grouped": 2,
+	} {
+		if actual := pgtest.QueryValue[int](t, p.store, "SELECT count(*) FROM ("+sql+") q"); actual != expected {
+			t.Errorf("%s returned %d rows, expected %d", sql, actual, expected)
+		}
 	}
 }

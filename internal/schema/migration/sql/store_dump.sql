@@ -1,0 +1,67 @@
+-- The functions that the gateway adds to the statements of pg_dump (gateway/dump.go).
+
+-- The store has materialized views and foreign tables as ordinary tables, whose rows pg_dump would copy.
+CREATE OR REPLACE FUNCTION slipstream.get_primary_kind(relation_oid oid, store_kind "char") RETURNS "char"
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce((SELECT (definition ->> 'kind')::"char" FROM slipstream.table_state JOIN slipstream.object ON class = 'relation' AND oid = id
+        WHERE store_kind = 'r' AND table_state.store_oid = relation_oid AND definition ->> 'kind' IN ('m', 'f')), store_kind);
+END $$;
+
+-- Whether a table or a sequence is unlogged on the primary.
+CREATE OR REPLACE FUNCTION slipstream.is_unlogged(relation_oid oid) RETURNS boolean
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM slipstream.table_state JOIN slipstream.object ON class = 'relation' AND oid = id
+        WHERE table_state.store_oid = relation_oid AND definition -> 'isUnlogged' = 'true');
+END $$;
+
+-- What a dump of the store lacks, or has in addition, apart from the result of capture/sql/dump_omissions.sql. table_oid is 0 for any dump.
+CREATE OR REPLACE FUNCTION slipstream.list_dump_differences() RETURNS TABLE (table_oid oid, part text) LANGUAGE sql STABLE AS $$
+    WITH relation AS MATERIALIZED (SELECT oid AS id, store_oid, definition FROM slipstream.object WHERE class = 'relation')
+    SELECT store_oid, format('the constraints of %s, until a relay has been upgraded', store_oid::regclass)
+    FROM relation WHERE id IN (SELECT slipstream.list_tables_without_constraint_list())
+    UNION ALL SELECT store_oid, format('the definition of %s', store_oid::regclass) FROM relation WHERE definition ->> 'kind' IN ('m', 'f')
+    UNION ALL SELECT r.store_oid, format('the triggers of %s', r.store_oid::regclass)
+    FROM relation r JOIN slipstream.object o ON o.oid = id AND sub = -1 AND o.definition -> 'hasTriggers' = 'true'
+    UNION ALL SELECT conrelid, format('constraint %I on %s', conname, conrelid::regclass)
+    FROM slipstream.displayed_constraint WHERE contype NOT IN ('f', 'n')
+    UNION ALL SELECT adrelid, format('a default of %s', adrelid::regclass) FROM slipstream.displayed_default
+    UNION ALL SELECT attrelid, format('NOT NULL of %s.%I', attrelid::regclass, attname) FROM relation JOIN pg_attribute ON attrelid = store_oid
+    WHERE attnum > 0 AND attnotnull AND definition ->> 'kind' IN ('r', 'p') AND current_setting('server_version_num')::int >= 180000
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum)
+    UNION ALL SELECT coalesce(r.store_oid, 0), format('%s %s: %s', class, quote_ident(o.definition ->> 'name'), error)
+    FROM slipstream.object o LEFT JOIN relation r ON id = CASE class WHEN 'relation' THEN o.oid ELSE parent END AND class NOT IN ('label', 'check')
+    WHERE error <> '' AND class NOT IN ('role', 'database')
+    UNION ALL SELECT coalesce(described.store_oid, indrelid), format('the primary''s indexes of %s', coalesce(described.store_oid, indrelid)::regclass)
+    FROM (SELECT r.store_oid, (o.definition ->> 'name')::name AS name FROM relation r JOIN slipstream.object o ON parent = id AND class = 'index') described
+    FULL JOIN (SELECT indrelid, relname FROM relation JOIN pg_index ON indrelid = store_oid AND indisvalid JOIN pg_class c ON c.oid = indexrelid) built
+        ON (indrelid, relname) = (described.store_oid, name)
+    WHERE indrelid IS NULL OR name IS NULL
+    -- The replica's own roles stand in for the primary's superusers.
+    UNION ALL SELECT CASE classid WHEN 'pg_class'::regclass THEN objid ELSE coalesce((SELECT polrelid FROM pg_policy WHERE oid = objid), 0) END,
+        format('the primary''s privileges on %s %s', identified.type, identity)
+    FROM pg_shdepend d, pg_identify_object(classid, objid, objsubid) identified
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND objid >= 16384
+        AND starts_with(pg_get_userbyid(refobjid), 'slipstream_') AND refobjid NOT IN (SELECT store_oid FROM slipstream.object WHERE class = 'role')
+        AND coalesce(identified.schema, identity) NOT IN ('slipstream', 'pg_slipstream', 'pg_catalog')
+        AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE (classid, objid, deptype) = (d.classid, d.objid, 'e'))
+$$;
+
+-- Fails unless a dump of the definitions of the relations, and of any objects that belong to none, equals the primary's.
+CREATE OR REPLACE FUNCTION slipstream.check_schema_dump(relations oid[], primary_omissions bytea) RETURNS void
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    difference text;
+BEGIN
+    SELECT part INTO difference FROM (
+        SELECT coalesce((SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = "table" AND definition ->> 'kind' NOT IN ('c', 'S')),
+            CASE WHEN "table" = 0 OR "table" IN (SELECT oid FROM slipstream.object WHERE class = 'relation') THEN 0::oid END), part
+        FROM jsonb_to_recordset(convert_from(primary_omissions, getdatabaseencoding())::jsonb) o("table" oid, part text)
+        UNION ALL SELECT * FROM slipstream.list_dump_differences()) d(table_oid, part)
+    WHERE table_oid = ANY (relations || 0::oid) LIMIT 1;
+    IF FOUND THEN
+        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
+            format('a schema dump of a replica would lack %s; dump the schema on the primary, or pass --data-only', difference), false);
+    END IF;
+END $$;
