@@ -53,6 +53,9 @@ const definitionsSQL = `(
 	UNION ALL
 	SELECT tableoid, oid, xmin, oid, relname, false, '', '` + incompleteTableWord + `' FROM pg_class
 	WHERE oid = ANY (ARRAY(SELECT relid FROM slipstream.table_state, pg_partition_ancestors(store_oid) WHERE is_leaf AND state <> 'ready' AND relid <> store_oid))
+	UNION ALL
+	SELECT tableoid, oid, xmin, oid, relname, false, '', CASE WHEN relname ~ '^[A-Za-z_][A-Za-z0-9_]{0,26}_seq[0-9]?$'
+		THEN '` + distinctSequenceWord + `' ELSE '` + ambiguousSequenceWord + `' END FROM pg_class WHERE relkind = 'S'
 ) definition`
 
 // Texts are read as bytes, because they may have no equivalent in the connection's encoding.
@@ -60,13 +63,15 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 	" ORDER BY 1, 4"
 
 // pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
-// the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
+// pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
 // Any word of another procedural language can run SQL or catch an error. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
+		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1260|2613|2995|',
+			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
+		CASE WHEN strpos(tree, ' :relkind S ') > 0 THEN '` + distinctSequenceWord + `' END,
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
 		(SELECT string_agg((SELECT 'information_schema.' || relname FROM pg_class WHERE oid = m[1]::oid AND relnamespace = to_regnamespace('information_schema')), ' ')
 		 FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m),

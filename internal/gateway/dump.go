@@ -21,6 +21,9 @@ import (
 type PrimaryReader interface {
 	// ListDumpOmissions returns the second argument of slipstream.check_schema_dump, in hexadecimal.
 	ListDumpOmissions(ctx context.Context) (string, error)
+	// CopySequences gives the store's sequences values that the primary has had since the call began.
+	// It returns a reason in ASCII for each one that has received none, by its OID in the store.
+	CopySequences(ctx context.Context) (reasons map[uint32]string, err error)
 }
 
 // dumpStartPrefix starts the query of the schemas, which precedes all others that this file looks for.
@@ -100,7 +103,7 @@ func (s *session) loadDumpOmissions() bool {
 	err := s.runWait(func(ctx context.Context) (err error) {
 		if s.dump.omissions, err = s.server.config.Primary.ListDumpOmissions(ctx); err != nil && ctx.Err() == nil {
 			return pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState,
-				"a replica cannot tell whether a schema dump would be complete; pass --data-only: %v", err)
+				"a replica cannot tell whether a schema dump would be complete, because the primary does not answer; its log has the error")
 		}
 		return context.Cause(ctx)
 	})

@@ -37,6 +37,10 @@ const (
 	namesRequirement
 	// needsCustomPlan is set if it may read a table with an unreadable partition, whose guard every generic plan would evaluate.
 	needsCustomPlan
+	// These decide mayReadSequence.
+	readsSequence
+	namesSequence
+	namesSequenceColumn
 	// needsTrace is set by findEffects for the queries that need queueTrace.
 	needsTrace
 
@@ -74,7 +78,7 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
 	changesSettings:       "set_config",
 	namesRequirement:      "max_staleness min_lsn",
-	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata repeatable",
+	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata repeatable pg_authid",
 	readsStoreXIDs:        "xmin xmax relfrozenxid datfrozenxid relminmxid datminmxid backend_xid backend_xmin catalog_xmin transactionid",
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
 	readsDefinitions: `pg_get_viewdef pg_get_ruledef pg_get_functiondef pg_get_function_sqlbody pg_get_function_arguments pg_get_expr
@@ -88,6 +92,9 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
+	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,
+	namesSequence:       ambiguousSequenceWord,
+	namesSequenceColumn: "last_value is_called log_cnt",
 	usesMissingName:     missingNameWord,
 	runsAsSuperuser:     superuserWord,
 	altersTrace:         strings.Join(slices.Collect(maps.Keys(traceDefaults)), " "),
@@ -188,6 +195,9 @@ func (s *session) prepareForEffects(found statementEffects) {
 	current := s.block.Load()
 	added := found &^ current.preparedEffects
 	current.preparedEffects |= found
+	if mayReadSequence(found) && !mayReadSequence(found&^added) {
+		s.queueSequenceValues()
+	}
 	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}

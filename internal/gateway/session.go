@@ -43,7 +43,9 @@ type session struct {
 	// socket is the TCP connection under client. Other goroutines only set its deadlines.
 	socket *transport.Socket
 	client net.Conn
-	dump   dumpState
+
+	dump      dumpState
+	sequences sequenceCopy
 
 	clientReader         pgwire.MessageReader
 	clientOutput         []byte

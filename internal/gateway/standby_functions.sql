@@ -26,7 +26,7 @@ CREATE OR REPLACE FUNCTION slipstream.read_client_file(process_id int) RETURNS j
 LANGUAGE plpgsql STABLE STRICT PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT nullif(slipstream_builtin_pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
-    FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
+    FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_roles r ON r.oid = a.usesysid
     WHERE NOT rolsuper);
 END $$;
 REVOKE EXECUTE ON FUNCTION slipstream.read_client_file FROM PUBLIC;
@@ -141,10 +141,8 @@ BEGIN
                         THEN 'coalesce((info ->> %1$L)::%2$s, a.%1$I)' ELSE 'a.%I' END, name, type_oid::regtype), ', ' ORDER BY number))
                 FROM pg_proc, unnest(proargnames, proallargtypes) WITH ORDINALITY argument(name, type_oid, number)
                 WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
-            -- pg_dump 18 reads all sequences in one query, and then fails on the NULL of each one that it has to dump.
-            ('pg_get_sequence_data', $$SELECT NULL::bigint, slipstream.refuse(reason)
-                FROM unnest('{sequence values are not replicated}'::text[]) reason
-                WHERE slipstream.current_setting('slipstream_store.shows_catalogs', true) IS DISTINCT FROM 'on'$$),
+            ('pg_get_sequence_data', 'SELECT * FROM slipstream.read_sequence_data($1) WHERE slipstream.check_sequence_value($1, true)'),
+            ('pg_sequence_last_value', 'SELECT slipstream.read_last_value($1) WHERE slipstream.check_sequence_value($1, true)'),
             ('pg_get_serial_sequence', 'SELECT coalesce(pg_catalog.slipstream_builtin_pg_get_serial_sequence($1, $2),
                 slipstream.find_serial_sequence($1::pg_catalog.regclass, $2::pg_catalog.name))'),
             ('pg_control_system', $$
@@ -171,8 +169,7 @@ BEGIN
                 '42501', 'permission denied for advisory locks on a replica, because they can fill the lock table that apply needs'),
             ('{pg_read_file, pg_read_binary_file, pg_stat_file, pg_ls_dir, pg_hba_file_rules, pg_ident_file_mappings, pg_show_all_file_settings, pg_config}',
                 '42501', 'permission denied for the server''s files on a replica'),
-            ('{has_largeobject_privilege}', '55000', 'large objects are not replicated'),
-            ('{pg_sequence_last_value}', '55000', 'sequence values are not replicated')
+            ('{has_largeobject_privilege}', '55000', 'large objects are not replicated')
         ) refused(names, code, message)
     LOOP
         FOR original IN SELECT * FROM pg_proc WHERE oid < first_oid AND proname IN (replaced.name::name, ('slipstream_builtin_' || replaced.name)::name) LOOP

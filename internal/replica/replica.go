@@ -169,7 +169,7 @@ func Run(ctx context.Context, config Config) error {
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
-		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(), Primary: newPrimaryReader(config.PrimaryDSN),
+		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(), Primary: n.newPrimaryReader(),
 	}); err != nil {
 		return err
 	}

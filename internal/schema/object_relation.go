@@ -116,7 +116,11 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 		if o.Parameters == o.previous.Parameters {
 			return nil
 		}
-		return r.execOn(ctx, "ALTER", o, o.Parameters+" RESTART")
+		// A reader can rely on the present value. It is lost only if it is outside the new bounds.
+		if failure, err := r.attempt(ctx, func() error { return r.execOn(ctx, "ALTER", o, o.Parameters) }); failure == "" {
+			return err
+		}
+		return cmp.Or(r.excludeReaders(ctx, o), r.execOn(ctx, "ALTER", o, o.Parameters+" RESTART"))
 	}
 	if err := r.alterColumns(ctx, o); err != nil {
 		return err

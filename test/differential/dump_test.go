@@ -71,7 +71,6 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 	e.execSince(14, dumpableSchemaSQL)
 	e.addRelay()
 	e.addReplica()
-	dataArguments := []string{"--data-only", "--exclude-table-data=*.*_seq"}
 	expectEqual := func(arguments ...string) {
 		t.Helper()
 		if message := e.compareDumps(arguments...); message != "" {
@@ -79,7 +78,7 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 		}
 	}
 	expectEqual("--schema-only")
-	// Each change makes a dump of the table plain incomplete, or with an empty undo any dump.
+	// Each change makes a dump of the table plain incomplete.
 	for _, step := range []struct{ change, undo, reason string }{
 		{"CREATE TRIGGER audit BEFORE INSERT ON plain FOR EACH ROW EXECUTE FUNCTION react()", "DROP TRIGGER audit ON plain", "trigger"},
 		{"ALTER TABLE plain ADD CONSTRAINT positive CHECK (id > 0)", "ALTER TABLE plain DROP CONSTRAINT positive", "positive"},
@@ -95,27 +94,27 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 	} {
 		e.execSince(14, step.change)
 		e.waitForServers()
-		for _, arguments := range [][]string{{"--exclude-table-data=*.*_seq"}, {"--schema-only", "--no-acl", "--table=plain"}} {
+		for _, arguments := range [][]string{{}, {"--schema-only", "--no-acl", "--table=plain"}} {
 			if message := e.compareDumps(arguments...); !strings.Contains(message, dumpRefusal) || !strings.Contains(message, step.reason) {
 				t.Errorf("after %s, pg_dump %s gave %q, expected a refusal with %q", step.change, arguments, message, step.reason)
 			}
 		}
 		if step.reason == "trigger" {
-			expectEqual(dataArguments...)
+			expectEqual("--data-only")
 			expectEqual("--schema-only", "--table=customer")
 		}
 		e.execSince(14, step.undo)
 	}
 	e.waitForServers()
-	expectEqual("--exclude-table-data=*.*_seq")
+	expectEqual()
 
 	// A dump of data has the rows of no materialized view, foreign table or unlogged table.
 	e.execSince(14, `CREATE MATERIALIZED VIEW archive.summary AS SELECT count(*) FROM customer;
 		CREATE UNLOGGED TABLE archive.cache (id int PRIMARY KEY); INSERT INTO archive.cache VALUES (1);
 		CREATE FOREIGN DATA WRAPPER files; CREATE SERVER remote FOREIGN DATA WRAPPER files; CREATE FOREIGN TABLE archive.import (id int) SERVER remote`)
 	e.waitForServers()
-	expectEqual(dataArguments...)
-	if message, isSuccess := e.runDump(e.newReader(e.cluster.Replicas[0].DSN(), "postgres"), append(dataArguments, "--format=custom")...); !isSuccess {
+	expectEqual("--data-only")
+	if message, isSuccess := e.runDump(e.newReader(e.cluster.Replicas[0].DSN(), "postgres"), "--data-only", "--format=custom"); !isSuccess {
 		t.Errorf("a dump of data into an archive failed: %s", message)
 	}
 	if message := e.compareDumps("--schema-only", "--schema=archive"); !strings.Contains(message, dumpRefusal) {
@@ -141,7 +140,18 @@ func TestCatalogsThatWouldDifferAreRefused(t *testing.T) {
 		}
 	}
 	check("SELECT rolname, rolcreatedb, rolconfig FROM pg_roles WHERE rolname ~ '^role'", false)
-	check("SELECT setconfig FROM pg_db_role_setting", true)
+	check("SELECT rolname, rolcanlogin, rolpassword FROM pg_authid WHERE rolname ~ '^role'", false)
+	check(`SELECT usename, usecreatedb, query_to_xml('SELECT count(client_port) > 0 FROM pg_stat_activity', true, true, '')
+		FROM pg_shadow WHERE usename = 'role_1' AND 'pg_authid' <> ''`, false)
+	e.execSince(14, "CREATE VIEW creators AS SELECT rolname FROM pg_authid WHERE rolcreatedb")
+	e.waitForServers()
+	for _, sql := range []string{
+		"SELECT setconfig FROM pg_db_role_setting", "TABLE pg_authid", "SELECT a::text FROM pg_authid a", "TABLE creators",
+		"SELECT query_to_xml('SELECT rolcreatedb FROM pg_auth' || 'id', true, true, '')",
+		"DO $$ BEGIN PERFORM FROM pg_db_role_setting; EXCEPTION WHEN OTHERS THEN END $$",
+	} {
+		check(sql, true)
+	}
 
 	const triggersSQL = "SELECT trigger_name FROM information_schema.triggers WHERE trigger_schema = 'public'"
 	check("PREPARE triggers AS "+triggersSQL+"; EXECUTE triggers", false)

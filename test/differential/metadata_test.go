@@ -44,14 +44,19 @@ var metadataQueries = []string{
 const uniqueIndexesSQL = `SELECT pg_get_indexdef(indexrelid), indisprimary FROM pg_index JOIN pg_class c ON c.oid = indrelid
 	WHERE indisunique AND relnamespace::regnamespace::text !~ ` + userSchemaPattern
 
-// compareMetadata accepts neither an error nor a refusal.
 func (e *episode) compareMetadata(role string, otherQueries ...string) {
+	e.Helper()
+	e.compareAnswers(role, slices.Concat(metadataQueries, otherQueries))
+}
+
+// compareAnswers accepts neither an error nor a refusal.
+func (e *episode) compareAnswers(role string, queries []string) {
 	e.Helper()
 	standby := e.newStandbyReader(role)
 	defer standby.close()
 	for _, node := range e.cluster.Replicas {
 		replica := e.newReader(node.DSN(), role)
-		for _, query := range slices.Concat(metadataQueries, otherQueries) {
+		for _, query := range queries {
 			expected, actual := standby.runQueryWithRetries(e.Context(), query), replica.runQueryWithRetries(e.Context(), query)
 			if expected.err != nil || actual.err != nil || !slices.Equal(expected.lines, actual.lines) {
 				e.Errorf("%s differs for %s: %.100s\nerrors: %v and %v\nonly on the standby: %s\nonly on the replica: %s", node.Name, role, query,

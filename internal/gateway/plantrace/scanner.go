@@ -2,6 +2,7 @@ package plantrace
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 
 	"github.com/jackc/pgerrcode"
@@ -19,10 +20,16 @@ var (
 		Hint:    "Read them on the primary."}
 	errLargeObjects = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "large objects are not replicated", Hint: "Read them on the primary, or give pg_dump --no-blobs."}
+	errRoleAttributes = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+		Message: "the columns rolsuper, rolcreaterole, rolcreatedb and rolreplication of pg_authid are not the primary's on a replica",
+		Hint:    "Read pg_roles or pg_shadow, or read pg_authid on the primary."}
 	errRepeatableSample = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's",
 		Hint:    "Omit REPEATABLE, or select rows by a hash of their key."}
 )
+
+// roleAttributeMembers are the members of selectedCols for the whole row of pg_authid and for the columns of errRoleAttributes.
+var roleAttributeMembers = []uint32{7, 10, 12, 13, 15}
 
 // traceOptions is the report of slipstream.begin_trace.
 type traceOptions struct {
@@ -38,7 +45,9 @@ type scanner struct {
 	isPlan       bool
 	token, field []byte
 	relationOID  uint32
-	policies     policyScanner
+	// isInSystemView is set if the privileges on relationOID are those of the store's superuser.
+	isInSystemView bool
+	policies       policyScanner
 	// followsReset is set in a utility statement after the word RESET.
 	isUtility, followsReset bool
 	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
@@ -63,7 +72,7 @@ func (p *scanner) scan(piece []byte, found *Findings) {
 func (p *scanner) finishToken(found *Findings) {
 	// A member is an attribute number plus 7.
 	const cmaxMember, xminMember = 2, 5
-	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
+	const largeObjectOID, largeObjectMetadataOID, authIDOID, superuserOID = 2613, 2995, 1260, 10
 	token := p.token
 	p.token = p.token[:0]
 	if p.policies.findTransactionColumn(p.field, token) {
@@ -106,7 +115,12 @@ func (p *scanner) finishToken(found *Findings) {
 		if p.primaryHasLargeObjects && (p.relationOID == largeObjectOID || p.relationOID == largeObjectMetadataOID) {
 			found.Failure = errLargeObjects
 		}
+	case ":checkAsUser":
+		p.isInSystemView = parseNumber() == superuserOID
 	case ":selectedCols":
+		if p.relationOID == authIDOID && !p.isInSystemView && slices.Contains(roleAttributeMembers, parseNumber()) {
+			found.Failure = errRoleAttributes
+		}
 		if member := parseNumber(); p.relationOID >= change.FirstUserOID && member >= cmaxMember && member <= xminMember {
 			p.selectsTransactionColumn = true
 		}

@@ -7,7 +7,7 @@ LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_c
 BEGIN
     IF pg_visible_in_snapshot(writer, slipstream.get_store_snapshot()) THEN
         RETURN true;
-    ELSIF NOT EXISTS (SELECT FROM pg_authid WHERE rolname = session_user AND rolsuper) THEN
+    ELSIF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = session_user AND rolsuper) THEN
         PERFORM slipstream.raise_refusal('serialization_failure', format('%s was changed after this transaction''s snapshot', table_oid::regclass), true);
     END IF;
     RETURN true;

@@ -41,6 +41,8 @@ BEGIN
         RETURN true;
     ELSIF NOT FOUND OR t.generation < abs(minimum_generation) THEN
         PERFORM slipstream.raise_refusal('serialization_failure', format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass), true);
+    ELSIF t.cause = 'sequence' THEN
+        PERFORM slipstream.check_sequence_value(table_oid, false);
     ELSIF t.state <> 'ready' THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is %s: %s', table_oid::regclass,
             CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason), t.state = 'copying');

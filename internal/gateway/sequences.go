@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"slipstream/internal/sqltext"
+)
+
+// A statement that may read a sequence has the values copied from the primary. Without that, the store refuses the read.
+
+// definitionsSQL gives each sequence one of these words as its source.
+const (
+	// distinctSequenceWord is for a name that a statement has only if it uses the sequence.
+	distinctSequenceWord  = "slipstream_distinct_sequence"
+	ambiguousSequenceWord = "slipstream_ambiguous_sequence"
+)
+
+// sequenceReuseTime is how long the later statements of an explicit transaction use a copy. pg_dump has one for each sequence.
+const sequenceReuseTime = time.Second
+
+// sequenceCopy is the latest result of PrimaryReader.CopySequences for a session.
+type sequenceCopy struct {
+	block      *block
+	finishedAt time.Time
+	// reasons is the value of slipstream_store.unread_sequences.
+	reasons string
+}
+
+func mayReadSequence(found statementEffects) bool {
+	return found&readsSequence != 0 || found&namesSequenceColumn != 0 && found&(namesSequence|computesSQL) != 0
+}
+
+// queueSequenceValues leaves a failure of the copy to the store, because the statement may read no sequence after all.
+func (s *session) queueSequenceValues() {
+	if current := s.block.Load(); s.sequences.block != current || !s.transaction.isExplicit || time.Since(s.sequences.finishedAt) > sequenceReuseTime {
+		var reasons map[uint32]string
+		if err := s.runWait(func(ctx context.Context) (err error) {
+			if reasons, err = s.server.config.Primary.CopySequences(ctx); err != nil {
+				reasons = map[uint32]string{0: "the primary does not answer, or the replica is too far behind it; the replica's log has the error"}
+			}
+			return context.Cause(ctx)
+		}); err != nil {
+			s.fail(convertError(err))
+			return
+		}
+		encoded, _ := json.Marshal(reasons) // It cannot fail for this type.
+		s.sequences = sequenceCopy{current, time.Now(), string(encoded)}
+	}
+	s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard) // Only planning evaluates a sequence's guard.
+	s.backend.queueCommand(command{sql: "SET LOCAL slipstream_store.unread_sequences = " + sqltext.QuoteLiteral(s.sequences.reasons)}, responseDiscard)
+}
