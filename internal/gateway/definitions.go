@@ -54,8 +54,12 @@ const definitionsSQL = `(
 	SELECT tableoid, oid, xmin, oid, relname, false, '', '` + incompleteTableWord + `' FROM pg_class
 	WHERE oid = ANY (ARRAY(SELECT relid FROM slipstream.table_state, pg_partition_ancestors(store_oid) WHERE is_leaf AND state <> 'ready' AND relid <> store_oid))
 	UNION ALL
-	SELECT tableoid, oid, xmin, oid, relname, false, '', CASE WHEN relname ~ '^[A-Za-z_][A-Za-z0-9_]{0,26}_seq[0-9]?$'
-		THEN '` + distinctSequenceWord + `' ELSE '` + ambiguousSequenceWord + `' END FROM pg_class WHERE relkind = 'S'
+	SELECT tableoid, oid, CASE WHEN is_distinct THEN xmin ELSE '0' END, oid, relname, false, '',
+		CASE WHEN is_distinct THEN '` + distinctSequenceWord + `' ELSE '` + ambiguousSequenceWord + `' END
+	FROM pg_class c, LATERAL (SELECT CASE WHEN relname !~ '^[A-Za-z_][A-Za-z0-9_]{0,26}_seq[0-9]?$' THEN false
+		WHEN EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND refobjsubid > 0 OFFSET 0) THEN true
+		ELSE relname NOT IN (SELECT attname FROM pg_attribute WHERE attname LIKE '%seq%') END OFFSET 0) d(is_distinct)
+	WHERE relkind = 'S'
 ) definition`
 
 // Texts are read as bytes, because they may have no equivalent in the connection's encoding.

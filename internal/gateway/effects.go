@@ -162,6 +162,9 @@ func (s *session) findEffects(query *statement.Statement) statementEffects {
 		return 0
 	}
 	found := s.definitionIndex.getEffects(query.Words)
+	if found&namesSequence != 0 && s.definitionIndex.selectsWholeSequence(query.Words) {
+		found |= readsSequence
+	}
 	if query.HidesNames {
 		found |= computesSQL | changesSettings
 	}

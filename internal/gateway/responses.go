@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres"
 )
@@ -247,6 +248,11 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	if s.mayResetIsolation() {
 		s.discardUncheckedResult()
+	}
+	for _, found := range s.reports.pending {
+		if found.Failure == plantrace.ErrRoleAttributes && string(code) == pgerrcode.InsufficientPrivilege {
+			found.Failure = nil
+		}
 	}
 	s.applyFindings()
 	constraint, _ := pgwire.FindErrorField(body, 'n')

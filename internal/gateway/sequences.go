@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/sqltext"
 )
 
@@ -30,6 +32,18 @@ type sequenceCopy struct {
 
 func mayReadSequence(found statementEffects) bool {
 	return found&readsSequence != 0 || found&namesSequenceColumn != 0 && found&(namesSequence|computesSQL) != 0
+}
+
+// wholeRelationPrefixes are the words that precede the name in a query of all columns of one relation.
+var wholeRelationPrefixes = [][]statement.TokenHash{
+	statement.AppendWords(nil, "SELECT * FROM"), statement.AppendWords(nil, "SELECT * FROM public."),
+	statement.AppendWords(nil, "TABLE"), statement.AppendWords(nil, "TABLE public."),
+}
+
+func (i *effectIndex) selectsWholeSequence(words []statement.TokenHash) bool {
+	return slices.ContainsFunc(wholeRelationPrefixes, func(prefix []statement.TokenHash) bool {
+		return len(words) > len(prefix) && slices.Equal(words[:len(prefix)], prefix) && i.byWord[words[len(prefix)]]&namesSequence != 0
+	})
 }
 
 // queueSequenceValues leaves a failure of the copy to the store, because the statement may read no sequence after all.

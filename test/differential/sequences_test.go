@@ -25,9 +25,12 @@ func TestSequenceValuesEqualTheStandbys(t *testing.T) {
 		e.addReplica()
 		queries := []string{
 			"TABLE item_id_seq", `SELECT last_value, is_called FROM "Order number"`, "SELECT last_value, log_cnt, is_called FROM unused",
-			"TABLE progress", "SELECT get_progress()", "SELECT pg_sequence_last_value('item_id_seq'), pg_sequence_last_value('unused')",
+			"TABLE progress", "SELECT * FROM cycle", "SELECT get_progress()", "SELECT pg_sequence_last_value('item_id_seq'), pg_sequence_last_value('unused')",
 			"SELECT * FROM pg_sequences WHERE schemaname = 'public'", "SELECT count(*) FROM item; SELECT last_value FROM item_id_seq",
 			"SELECT query_to_xml(format('SELECT last_value FROM %I', 'cyc' || 'le'), true, true, '')",
+		}
+		if e.cluster.Installation.MajorVersion >= 18 {
+			queries = append(queries, "SELECT * FROM pg_get_sequence_data('cycle')")
 		}
 		for _, sql := range []string{
 			"SELECT",

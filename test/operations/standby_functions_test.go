@@ -64,7 +64,6 @@ func TestBuiltinFunctionsGiveAStandbysAnswerOrTheReason(t *testing.T) {
 		"SELECT lo_get(1)":                                          "55000 large objects",
 		"TABLE pg_prepared_xacts":                                   "55000 the primary's prepared transactions",
 		"SELECT timeline_id FROM pg_control_checkpoint()":           "55000 the primary's checkpoints",
-		"SELECT last_value FROM pg_sequences":                       "55000 sequence values",
 		"SELECT pg_catalog.pg_current_wal_lsn()":                    "55000 recovery is in progress",
 		"SELECT pg_walfile_name('0/1')":                             "55000 recovery is in progress",
 		"SELECT txid_current()":                                     "25006 cannot execute pg_current_xact_id() during recovery",
@@ -82,11 +81,6 @@ func TestBuiltinFunctionsGiveAStandbysAnswerOrTheReason(t *testing.T) {
 	} {
 		if actual, expected := pgtest.QueryValue[string](t, replica, sql), pgtest.QueryValue[string](t, c.ConnectPrimary(t), sql); actual != expected {
 			t.Errorf("%s: got %q, expected %q", sql, actual, expected)
-		}
-	}
-	if pgtest.QueryValue[bool](t, replica, "SELECT to_regproc('pg_get_sequence_data') IS NOT NULL") {
-		if _, err := replica.Exec(t.Context(), "SELECT last_value FROM pg_get_sequence_data('outbox_id_seq')"); err == nil || !strings.Contains(err.Error(), "sequence values") {
-			t.Errorf("pg_get_sequence_data: got %v, expected a refusal", err)
 		}
 	}
 	for _, condition := range []string{

@@ -17,7 +17,7 @@ func TestNoReadEscapesAGuard(t *testing.T) {
 
 	t.Run("exception handler", func(t *testing.T) {
 		reader := connectReplica(t, c)
-		for _, query := range []string{"TABLE buffer", "SELECT last_value FROM pg_sequences", "SELECT pg_current_snapshot()", "SELECT age(''3''::xid)"} {
+		for _, query := range []string{"TABLE buffer", "SELECT s FROM pg_seq' || 'uences s", "SELECT pg_current_snapshot()", "SELECT age(''3''::xid)"} {
 			checkRefused(t, reader, "SELECT succeeds('"+query+"')", "55000")
 		}
 		pgtest.Exec(t, reader, "SET client_min_messages = error; BEGIN; SELECT succeeds('SELECT pg_current_wal_lsn()')")

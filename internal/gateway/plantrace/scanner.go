@@ -20,7 +20,8 @@ var (
 		Hint:    "Read them on the primary."}
 	errLargeObjects = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "large objects are not replicated", Hint: "Read them on the primary, or give pg_dump --no-blobs."}
-	errRoleAttributes = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+	// ErrRoleAttributes is a Failure that precedes the store's check of the privilege.
+	ErrRoleAttributes = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "the columns rolsuper, rolcreaterole, rolcreatedb and rolreplication of pg_authid are not the primary's on a replica",
 		Hint:    "Read pg_roles or pg_shadow, or read pg_authid on the primary."}
 	errRepeatableSample = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
@@ -28,7 +29,7 @@ var (
 		Hint:    "Omit REPEATABLE, or select rows by a hash of their key."}
 )
 
-// roleAttributeMembers are the members of selectedCols for the whole row of pg_authid and for the columns of errRoleAttributes.
+// roleAttributeMembers are the members of selectedCols for the whole row of pg_authid and for the columns of ErrRoleAttributes.
 var roleAttributeMembers = []uint32{7, 10, 12, 13, 15}
 
 // traceOptions is the report of slipstream.begin_trace.
@@ -119,7 +120,7 @@ func (p *scanner) finishToken(found *Findings) {
 		p.isInSystemView = parseNumber() == superuserOID
 	case ":selectedCols":
 		if p.relationOID == authIDOID && !p.isInSystemView && slices.Contains(roleAttributeMembers, parseNumber()) {
-			found.Failure = errRoleAttributes
+			found.Failure = ErrRoleAttributes
 		}
 		if member := parseNumber(); p.relationOID >= change.FirstUserOID && member >= cmaxMember && member <= xminMember {
 			p.selectsTransactionColumn = true
