@@ -27,6 +27,8 @@ type routerSession struct {
 	permits       chan struct{}
 	// hasExternalState is set once a statement may have run dblink, or a function may have changed the prepared statements.
 	hasExternalState bool
+	// hasUnknownStatements is set once EXECUTE may have changed the prepared statements.
+	hasUnknownStatements bool
 	// statementsWithoutSource holds the names of the prepared statements whose text is unknown.
 	statementsWithoutSource map[string]bool
 	settingChanges
@@ -137,6 +139,12 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	}
 	r.hasReadCatalog = r.hasReadCatalog || (next.ReadsSystemRelation || next.HasEffects) && containsAnyWord(next.Words, oidWords)
 	r.hasReadTypes = r.hasReadTypes || containsAnyWord(next.Words, typeCatalogWords)
+	if next.Command == statement.CommandExecute { // A Parse message can have prepared any command.
+		executed := s.findStatement([]byte(truncateName(next.Name)))
+		r.noteAssignments(executed.Assignments)
+		r.hasUnknownStatements = r.hasUnknownStatements || executed.Kind == statement.Session && !executed.IsRepeatable ||
+			executed.Command == statement.CommandPrepare || executed.Command == statement.CommandExecute
+	}
 	found := s.block.Load().latestEffects
 	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
 }
@@ -191,8 +199,8 @@ func (s *session) reportToRouter() {
 
 func (s *session) isPinned() bool {
 	r := &s.router
-	return r.hasExternalState || s.hasRandomSeed || len(s.materializedCursors) > 0 || len(r.statementsWithoutSource) > 0 ||
-		r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
+	return r.hasExternalState || r.hasUnknownStatements || s.hasRandomSeed || len(s.materializedCursors) > 0 ||
+		len(r.statementsWithoutSource) > 0 || r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
 }
 
 // classifyFailure leaves the error to the client if a savepoint can revive the transaction, which a failed move would lose.

@@ -51,7 +51,7 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 	if span.output = span.output[:0]; hasAttach {
 		span.output = s.appendAttach(span.output, span.attach)
 	}
-	span.output = span.unnamed.appendRequest(span.output, span.getRequest(index))
+	span.output = span.unnamed.appendRequest(span.output, span.getRequest(index), span.isSkipping)
 	if err := e.write(span.output); err != nil {
 		return err
 	}
@@ -232,12 +232,12 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 func (e *exchange) relayResponse(message []byte) error {
 	span := e.session.span
 	r, comparable := &span.responses, message
+	isAdded, mayBeNamed := span.unnamed.noteResponse(message[0])
+	if isAdded {
+		return nil
+	}
 	switch isNew := !r.isVerifying(); message[0] {
 	case '1':
-		isClients, mayBeNamed := span.unnamed.noteCompletion()
-		if !isClients {
-			return nil
-		}
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && mayBeNamed
 	case '3':
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew

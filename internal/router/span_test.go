@@ -39,7 +39,7 @@ func FuzzRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, messageType byte, body string) {
 		message := pgwire.AppendMessage(nil, messageType, body)
 		tracker := unnamedTracker{current: pgwire.AppendMessage(nil, 'P')}
-		if output := tracker.appendRequest(nil, message); !bytes.HasSuffix(output, message) {
+		if output := tracker.appendRequest(nil, message, false); !bytes.HasSuffix(output, message) {
 			t.Errorf("the request %q has become %q", message, output)
 		}
 		if comparable := appendComparableDescription(nil, message); len(comparable) != len(message) {
