@@ -28,7 +28,7 @@ func (r *reconciler) omitUncomparedConstants(ctx context.Context, o *object, e *
 	}
 	retained := []json.RawMessage{}
 	for index, b := range described.Bindings {
-		if b.Class != classConstants || slices.Contains(o.previous.Bindings, b) {
+		if !describesConstants(b) || slices.Contains(o.previous.Bindings, b) {
 			retained = append(retained, encoded[index])
 		}
 	}

@@ -45,16 +45,19 @@ func (p *pair) checkConfirmedTables(expected ...string) {
 
 func TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries(t *testing.T) {
 	t.Parallel()
-	fixture := "CREATE EXTENSION fuzzystrmatch; CREATE TYPE state AS ENUM ('open'); CREATE COLLATION icu (provider = icu, locale = 'de');"
+	fixture := "CREATE EXTENSION fuzzystrmatch; CREATE TYPE state AS ENUM ('open');"
 	for name, column := range map[string]string{
 		"folded": "text GENERATED ALWAYS AS (lower(body))", "stemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('french', body))",
-		"ordered": "text GENERATED ALWAYS AS (least(body COLLATE icu, 'm'))", "sine": "float8 GENERATED ALWAYS AS (sin(id))",
+		"ordered": "text GENERATED ALWAYS AS (least(body COLLATE \"de-x-icu\", 'm'))", "sine": "float8 GENERATED ALWAYS AS (sin(id))",
 		"utc": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "zoned": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'Asia/Tokyo')",
 		"plain":  "numeric(10, 2) GENERATED ALWAYS AS (CASE WHEN state = 'open' THEN id * 1.5 + length(body || 'x') END)",
 		"custom": "int GENERATED ALWAYS AS (difference(body COLLATE \"C\", 'a'))",
 	} {
 		fixture += fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, body text, moment timestamptz, state state, result %s STORED);
 			INSERT INTO %[1]s VALUES (1, 'Chevaux', now(), 'open');`, name, column)
+	}
+	if !pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'de-x-icu')") {
+		t.Skip("this build of PostgreSQL lacks ICU")
 	}
 	p := startPrimary(t, fixture, "--locale=C.UTF-8")
 	p.options.RowComparer = p.newRowComparer()
@@ -159,10 +162,11 @@ func TestRowCheckKeepsTheDatabaseEncoding(t *testing.T) {
 
 func TestParentIsRefusedWhileAPartitionIsUncheckedUnderOtherLibraries(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, `CREATE COLLATION icu (provider = icu, locale = 'de');
-		CREATE TABLE word (region int, k text COLLATE icu, PRIMARY KEY (region, k)) PARTITION BY LIST (region);
+	p := startPrimary(t, `CREATE TABLE word (region int, k text, PRIMARY KEY (region, k)) PARTITION BY LIST (region);
 		CREATE TABLE north PARTITION OF word FOR VALUES IN (1) PARTITION BY RANGE (k); CREATE TABLE south PARTITION OF word FOR VALUES IN (2);
-		CREATE TABLE early PARTITION OF north FOR VALUES FROM ('a') TO ('n'); CREATE TABLE late PARTITION OF north FOR VALUES FROM ('n') TO ('z')`)
+		CREATE TABLE early PARTITION OF north FOR VALUES FROM ('a') TO ('n'); CREATE TABLE late PARTITION OF north FOR VALUES FROM ('n') TO ('z')`,
+		"--locale=C.UTF-8")
+	p.seed(p.primary)
 	const lookupSQL = "SELECT k FROM word WHERE region = 1 AND k = 'x'"
 	requestCopy := func(name string) {
 		p.must(tablestate.RequestCopy(t.Context(), p.store, p.getTable(name).ID, tablestate.CauseResync, ""))
@@ -170,9 +174,9 @@ func TestParentIsRefusedWhileAPartitionIsUncheckedUnderOtherLibraries(t *testing
 	p.setOtherVersion("none")
 	requestCopy("early")
 	p.checkSameResult(lookupSQL)
-	p.setOtherVersion("ICU")
+	p.setOtherVersion("libc")
 	for range 2 {
-		p.checkRefused(lookupSQL, "the key of public.north depends on ICU")
+		p.checkRefused(lookupSQL, "the key of public.north depends on libc")
 		p.checkRefused("SELECT k FROM north WHERE k = 'x'", "its partition public.early is not")
 		p.checkSameResult("SELECT k FROM late")
 		p.copyTables()

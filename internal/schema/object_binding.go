@@ -14,10 +14,15 @@ import (
 // classConstants is that of a binding whose Name is a hash of the definition's constants whose text can be inexact, or says that one is a point with NaN coordinates.
 const classConstants description.Class = "constants"
 
+// describesConstants also holds for the class of slipstream.describe_path_constants.
+func describesConstants(b description.Binding) bool {
+	return strings.HasSuffix(string(b.Class), string(classConstants))
+}
+
 // isCompared is false for the bindings that only record a name. A cast's text does not fix which types its nodes record,
 // and a cast that differs calls another function. A schema is the object's own, which a view can leave without new bindings.
 func isCompared(b description.Binding) bool {
-	return !b.IsType && b.Class != description.ClassSchema && b.Class != classConstants
+	return !b.IsType && b.Class != description.ClassSchema && !describesConstants(b)
 }
 
 // bindingIdentity is equal for a binding of the primary and for the store's counterpart. An object that the store
@@ -67,10 +72,10 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	}
 	// Earlier releases describe no constants, so the store may have that binding alone.
 	if slices.ContainsFunc(o.Bindings, func(b description.Binding) bool {
-		return b.Class == classConstants && !slices.Contains(storeBindings, b)
+		return describesConstants(b) && !slices.Contains(storeBindings, b)
 	}) {
 		return pgclient.UnsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
-			"of a point with NaN coordinates, or of a NaN with a sign or a payload in it; cast that constant from text")
+			"of a upc or a jsonpath, of a point with NaN coordinates, or of a NaN with a sign or a payload in it; cast that constant from text")
 	}
 	expected, isCreated, err := c.identifyPrimaryBindings(ctx, o.Bindings)
 	if err != nil {

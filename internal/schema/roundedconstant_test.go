@@ -22,10 +22,12 @@ func TestConstantIsRefusedOnlyIfItsTextIsRounded(t *testing.T) {
 func TestConstantWithOtherBytesThanItsTextGivesIsRefused(t *testing.T) {
 	t.Parallel()
 	exact := []string{"'NaN'::float8", "'-Infinity'::float4", "'{1,NaN}'::float8[]", "'(NaN,1)'::point", "'(a,NaN)'::sample", "'{1.25}'::seg[]",
-		`'{"(a,-1.5)"}'::sample[]`, "concat('NaN', -1, -2.5::float8, 'open'::state)"}
+		`'{"(a,-1.5)"}'::sample[]`, "concat('NaN', -1, -2.5::float8, 'open'::state)", "'220356483481'::upc",
+		`'strict $.a[1 to last] ? (@.b > 1.50 && (@.c like_regex "^x" flag "i" || !exists(@.d))).size()'::jsonpath`, `'{"$.a.b","-$.c * 1e3"}'::jsonpath[]`}
 	inexact := []string{"'-NaN'::float8", "'-NaN'::float4", "'NaN(5)'::float8", "'{1,-NaN}'::float4[]", "'(-NaN,1)'::point", "'<(0,-NaN),1>'::circle",
 		`'(a,"NaN(7)")'::sample`, `'{"(a,-NaN)"}'::sample[]`, "'[1,-NaN]'::span", "'{-NaN}'::ratio[]",
-		"'{1.2345678}'::seg[]", "'(1.2345678)'::reading", `'{"(1.2345678)"}'::reading[]`, "'{9771436452053}'::issn[]"}
+		"'{1.2345678}'::seg[]", "'(1.2345678)'::reading", `'{"(1.2345678)"}'::reading[]`, "'{9771436452053}'::issn[]",
+		"is_valid('220356483481!'::upc)", "'($.a * $.b).abs() + 1'::jsonpath", `'{"($.a * $.b).abs() + 1"}'::jsonpath[]`}
 	var createSQL, dropSQL string
 	for prefix, constants := range map[string][]string{"exact": exact, "inexact": inexact} {
 		for index, constant := range constants {

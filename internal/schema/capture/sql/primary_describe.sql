@@ -159,7 +159,7 @@ BEGIN
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
         'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         -- A store copies the table if this is no valid array.
-        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_type(atttypid, '{xml,xml[]}') THEN 'inexact'
+        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_type(atttypid, '{xml,xml[],jsonpath,jsonpath[]}') THEN 'inexact'
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
             WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
                 AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact'

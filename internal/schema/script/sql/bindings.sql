@@ -145,5 +145,5 @@ BEGIN
         GROUP BY catalog, object_oid, attribute_number ORDER BY catalog, object_oid, attribute_number OFFSET 0) b(binding, use_count)
         WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree) || slipstream.describe_tsquery_constants(tree)
         || CASE WHEN nan_constants <> '{}' THEN slipstream.describe_constants(nan_constants) ELSE '[]' END
-        || slipstream.describe_rounded_constants(tree) || slipstream.describe_nan_points(tree);
+        || slipstream.describe_rounded_constants(tree) || slipstream.describe_path_constants(tree) || slipstream.describe_nan_points(tree);
 END $$;

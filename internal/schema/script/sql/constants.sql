@@ -52,17 +52,30 @@ DECLARE
     rounded_types regtype[];
 BEGIN
     IF tree ~ ':consttype [0-9]{5}' THEN
-        rounded_types := ARRAY(SELECT oid FROM pg_type WHERE typname = ANY ('{seg,issn,box2d,box3d,spheroid}') AND typsend::oid = 0);
+        rounded_types := ARRAY(SELECT oid FROM pg_type WHERE typname = ANY ('{seg,issn,upc,box2d,box3d,spheroid}') AND typsend::oid = 0);
     END IF;
     IF rounded_types <> '{}' IS NOT TRUE THEN
         RETURN '[]';
     END IF;
     RETURN slipstream.describe_constants(ARRAY(
         SELECT substr(slipstream.decode_constant(split_part(matched[1], '[', 2)), first_byte, byte_count) FROM regexp_matches(tree, pattern, 'g') matched
-        JOIN (VALUES ('seg', 1, 8), ('issn', 1, 8), ('box2d', 9, 32), ('box3d', 1, 48), ('spheroid', 1, 16)) rounded(type_name, first_byte, byte_count)
+        JOIN (VALUES ('seg', 1, 8), ('issn', 1, 8), ('upc', 1, 8), ('box2d', 9, 32), ('box3d', 1, 48), ('spheroid', 1, 16))
+            rounded(type_name, first_byte, byte_count)
             ON type_name = (SELECT typname::text FROM pg_type WHERE oid = split_part(matched[1], ' ', 2)::oid AND typsend::oid = 0)
         UNION ALL SELECT slipstream.clear_type_oid(type_oid, content) FROM slipstream.list_constants(tree, rounded_types)
         WHERE type_oid::regtype <> ALL (rounded_types)));
+END $$;
+
+-- describe_constants for those that hold a jsonpath, whose text lacks the parentheses of ($.a * $.b).abs() + 1.
+-- Replicas of release bbbd2b3 would refuse each such definition. With this class and isType, they ignore the binding.
+CREATE OR REPLACE FUNCTION slipstream.describe_path_constants(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF tree ~ ':consttype (407[23]|[0-9]{5,}) ' THEN
+        RETURN (SELECT coalesce(jsonb_agg(binding || '{"class": "path constants", "isType": true}'), '[]')
+            FROM jsonb_array_elements(slipstream.describe_constants(ARRAY(
+                SELECT slipstream.clear_type_oid(type_oid, content) FROM slipstream.list_constants(tree, '{jsonpath,jsonpath[]}')))) binding);
+    END IF;
+    RETURN '[]';
 END $$;
 
 -- The built-in types that hold floating-point numbers. The text of NaN has neither its sign nor its payload.
