@@ -44,6 +44,24 @@ func TestSessionReconnects(t *testing.T) {
 	}
 }
 
+func TestSessionLeavesABackendThatFailsEveryStatement(t *testing.T) {
+	t.Parallel()
+	session := NewSession(pgtest.StartPrimary(t, nil).TCPDSN())
+	defer session.Close()
+	run := func(sql string) error {
+		return session.Run(t.Context(), time.Minute, func(ctx context.Context, conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, sql)
+			return err
+		})
+	}
+	testsupport.RequireNoError(t, run("SET test.is_broken = on"))
+	const checkSQL = "DO $$ BEGIN IF current_setting('test.is_broken', true) = 'on' THEN RAISE internal_error; END IF; END $$"
+	if err := run(checkSQL); !HasErrorCode(err, "XX000") {
+		t.Fatalf("error %v, expected SQLSTATE XX000", err)
+	}
+	testsupport.RequireNoError(t, run(checkSQL))
+}
+
 func TestInvalidDSNDoesNotRevealThePassword(t *testing.T) {
 	t.Parallel()
 	for _, dsn := range []string{"postgres://user:se cret%@host:port/db", "password = secret port=x", "password='secret", "password=sec secret", "host=h password=secret sslmode=x"} {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -63,6 +64,13 @@ func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(con
 			}
 		}
 		if !s.conn.IsClosed() {
+			// The hooks of an extension that was dropped can fail every further statement of a backend that has loaded them.
+			if HasErrorCode(err, pgerrcode.InternalError, pgerrcode.InvalidSchemaName, pgerrcode.UndefinedTable) {
+				if conn, connectErr := s.connect(ctx); connectErr == nil {
+					s.Close()
+					s.conn = conn
+				}
+			}
 			return err
 		}
 		s.conn = nil

@@ -156,6 +156,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.followServerSettings()
 	n.config.Schema.GetSource = n.relaySource.get
+	n.config.Schema.FatalScripts = &schema.FatalScripts{}
 	n.config.Schema.RowComparer = schema.NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) })
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,

@@ -119,6 +119,11 @@ func (r *reconciler) reconcileRoles(ctx context.Context) error {
 		return err
 	}
 	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != description.ClassRole })
+	if slices.ContainsFunc(roles, func(role *object) bool { return role.Name != "" }) {
+		if err := r.dropScriptRoles(ctx); err != nil {
+			return err
+		}
+	}
 	relinked := slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewLoginOptions)
 	for _, step := range []struct {
 		run   func(context.Context, []*object) error

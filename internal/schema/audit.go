@@ -24,6 +24,8 @@ type auditedRow struct {
 	IsRequired bool
 	// Creation, unless it is empty, has the entries that create the object.
 	Creation []description.Entry
+	// IsManaged is set if an extension can alter the relation without an event trigger. It is refused, so Creation also updates it.
+	IsManaged bool
 	// IsVersionRequired is set if the description of a row of this age has the field "version".
 	IsVersionRequired bool
 }
@@ -82,8 +84,10 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 	o := r.objects[e.Key()]
 	if o == nil && row.IsRequired && !state.mayBeDroppedSince(r.payload, e.OID) {
 		return r.checkUnknownRow(ctx, e, &row)
-	} else if o == nil || !r.isAuditable(o) {
+	} else if o == nil || o.isDropped || !r.isAuditable(o) {
 		return nil
+	} else if row.IsManaged {
+		return r.merge(ctx, row.Creation)
 	}
 	switch isSame, err := r.matchesAudit(ctx, o, &row); {
 	case err != nil:

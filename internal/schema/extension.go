@@ -30,9 +30,14 @@ func (r *reconciler) createExtension(ctx context.Context, extension *object) err
 		return err
 	}
 	statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", sqltext.QuoteIdentifier(extension.Name), schema)
-	return r.runExtensionScript(ctx, func() error {
-		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, sqltext.QuoteLiteral(extension.ExtensionVersion)); failure == "" {
-			return err
+	return r.runExtensionScript(ctx, extension, func() error {
+		var scriptErr error
+		failure, err := r.attempt(ctx, func() error {
+			scriptErr = r.exec(ctx, "%s VERSION %s", statement, sqltext.QuoteLiteral(extension.ExtensionVersion))
+			return scriptErr
+		})
+		if failure == "" || err != nil {
+			return cmp.Or(scriptErr, err)
 		}
 		return r.exec(ctx, "%s", statement)
 	})
@@ -77,18 +82,18 @@ func (r *reconciler) updateExtension(ctx context.Context, extension *object) err
 	return err
 }
 
-// runUpdateScript does nothing if the store already has that version or a newer one, or its host lacks the script.
+// runUpdateScript does nothing if the store already has that version or a newer one, its host lacks the script, or the script ends the session.
 func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) error {
 	hasScript, err := pgclient.QueryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_extension, pg_extension_update_paths(extname)
 		WHERE oid = $1 AND source = extversion AND target = $2 AND path IS NOT NULL)`, extension.storeOID, extension.ExtensionVersion)
-	if !hasScript {
+	if !hasScript || r.options.FatalScripts.findFailure(extension) != "" {
 		return err
 	}
 	systems, err := r.loadReferenceSystems(ctx)
 	if err := cmp.Or(err, r.excludeReaders(ctx, extension), r.setReferenceSystemTrigger(ctx, false)); err != nil {
 		return err
 	}
-	if err := r.runExtensionScript(ctx, func() error {
+	if err := r.runExtensionScript(ctx, extension, func() error {
 		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", sqltext.QuoteIdentifier(extension.Name), sqltext.QuoteLiteral(extension.ExtensionVersion))
 	}); err != nil {
 		return err
@@ -156,6 +161,11 @@ func (r *reconciler) finishExtensions(ctx context.Context) error {
 	for _, extension := range extensions {
 		if err := r.refuseDifferingMembers(ctx, extension); err != nil {
 			return fmt.Errorf("compare extension %q with the primary's: %w", extension.Name, err)
+		}
+	}
+	if r.isSeeding {
+		if err := r.dropScriptRoles(ctx); err != nil {
+			return err
 		}
 	}
 	if err := r.exec(ctx, `UPDATE pg_event_trigger t SET evtenabled = 'D'

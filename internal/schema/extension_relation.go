@@ -43,12 +43,12 @@ func (r *reconciler) readWriteCounters(ctx context.Context) (map[uint32]string, 
 
 // runExtensionScript calls run, and undoes its effects on existing tables. The log has already brought the rows that
 // the script wrote on the primary, so a table that it writes here is copied again.
-func (r *reconciler) runExtensionScript(ctx context.Context, run func() error) error {
+func (r *reconciler) runExtensionScript(ctx context.Context, extension *object, run func() error) error {
 	before, err := r.readWriteCounters(ctx)
 	if err != nil {
 		return err
 	}
-	if err := run(); err != nil {
+	if err := r.runIsolatedScript(ctx, extension, run); err != nil {
 		return err
 	}
 	r.scripts.hasRun = true

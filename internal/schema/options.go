@@ -23,6 +23,8 @@ type Options struct {
 	Snapshots SnapshotControl
 	// GetSource, unless it is nil, returns the source that feeds the replica's relay.
 	GetSource func() Source
+	// FatalScripts, unless it is nil, keeps the script of an extension from ending every attempt.
+	FatalScripts *FatalScripts
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer
 }

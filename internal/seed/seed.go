@@ -94,6 +94,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return result, err
+		case errors.Is(err, schema.ErrFatalScript) && config.Schema.FatalScripts != nil:
 		case opened.name != primarySourceName && peerFailureCount < 2*maxPeerFailures:
 			peerFailureCount++
 		case !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL):

@@ -84,6 +84,10 @@ func suggestFix(table capture.IneligibleTable) string {
 	switch table.Cause {
 	case capture.CauseOwner:
 		return ""
+	case capture.CauseManaged:
+		return "Read it from the primary. If the extension changes no query's result, name it in slipstream_capture.passive_extensions."
+	case capture.CauseConvertible:
+		return "Insert a row, unless the table is to become a hypertable."
 	case capture.CauseUnlogged:
 		return fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
 	case capture.CauseUnpopulated:

@@ -21,6 +21,8 @@ func readSQL(names ...string) string {
 		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
+		"/* managed tables query */", script.Read(sqlFiles, "managed_tables"),
+		"/* is convertible table */", script.Read(sqlFiles, "convertible_table"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
@@ -33,7 +35,7 @@ var primaryScripts = []string{
 	"constants", "xml_constants", "tsquery_constants", "deparse", "bindings",
 	"expression_trees", "libraries", "extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
 	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
-	"primary_constraints",
+	"primary_constraints", "primary_managed",
 	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
 	"primary_unreported", "primary_identity", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe", "primary_activate",
@@ -73,6 +75,8 @@ type RefusalCause string
 
 // The causes that Go code tells apart.
 const (
+	CauseManaged           RefusalCause = "managed_by_extension"
+	CauseConvertible       RefusalCause = "convertible_table"
 	CauseOwner             RefusalCause = "owner"
 	CauseUnpopulated       RefusalCause = "unpopulated"
 	CauseUnlogged          RefusalCause = "unlogged"

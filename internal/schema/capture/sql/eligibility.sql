@@ -4,6 +4,10 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
     WHEN NOT c.relispopulated THEN ARRAY['unpopulated', 'this materialized view has not been populated']
     WHEN c.relkind = 'f' THEN ARRAY['foreign_table', 'foreign tables are not replicated']
     WHEN c.relpersistence <> 'p' THEN ARRAY['unlogged', 'it is unlogged']
+    WHEN managed.extension_name IS NOT NULL
+        THEN ARRAY['managed_by_extension', format('the extension %I manages it through hooks, which a replica lacks', managed.extension_name)]
+    WHEN /* is convertible table */
+        THEN ARRAY['convertible_table', 'it is published only once it has rows, because TimescaleDB converts no published table to a hypertable']
     -- Only a member of its owner can publish a table. One that is published stays so under another owner.
     WHEN NOT pg_catalog.pg_has_role(publisher.role_name, c.relowner, 'USAGE') AND NOT EXISTS (
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */) OFFSET 0)
@@ -30,6 +34,7 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
 FROM (SELECT coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
     publisher(role_name)
 CROSS JOIN pg_catalog.pg_class c
+LEFT JOIN (/* managed tables query */) managed ON managed.oid = c.oid
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE
         WHEN NOT i.indimmediate THEN ARRAY['unusable_key', 'its primary key is deferrable']

@@ -9,25 +9,13 @@ BEGIN
     END IF;
 END $$;
 
-DROP FUNCTION IF EXISTS slipstream.describe_labels(), slipstream.audit_catalogs();
+DROP FUNCTION IF EXISTS slipstream.describe_labels(), slipstream.describe_bare_table(oid), slipstream.audit_catalogs();
 
 -- Whether an object is described on its own, and not as a part or a prerequisite of another.
 CREATE OR REPLACE FUNCTION slipstream.is_independent(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND objsubid = 0 AND deptype IN ('e', 'i'))
        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_extension'::regclass AND refclassid = catalog AND refobjid = object_oid);
-END $$;
-
--- The entries of a table that has only columns, or NULL. Any user can create one without an event trigger, by
--- EXPLAIN ANALYZE CREATE TABLE AS. Describing it needs no lock.
-CREATE OR REPLACE FUNCTION slipstream.describe_bare_table(table_oid oid) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND relkind IN ('r', 'm') AND relreplident = 'd')
-            OR EXISTS (SELECT FROM pg_index WHERE indrelid = table_oid AND indisvalid)
-            OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = table_oid) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = table_oid) THEN
-        RETURN NULL;
-    END IF;
-    RETURN ARRAY(SELECT slipstream.describe_relations(ARRAY[table_oid], false) UNION ALL SELECT slipstream.describe_replication(ARRAY[table_oid]));
 END $$;
 
 -- Rows stay recent while an older transaction is open. Earlier audits have described the rows of these writers.
@@ -45,7 +33,6 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
         'isRequired', CASE WHEN oid < 16384 THEN false WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
-        'creation', CASE WHEN catalog = 'pg_class'::regclass THEN slipstream.describe_bare_table(oid) END,
         'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
     FROM (
         SELECT 'schema', tableoid, xmin, oid, 0::bigint, 0::oid, oid, jsonb_build_object('name', nspname),
@@ -173,7 +160,7 @@ DECLARE
     hashes jsonb;
     lists jsonb[];
 BEGIN
-    SELECT pg_current_snapshot(), ARRAY(SELECT slipstream.describe_recent_rows(maximum_age)),
+    SELECT pg_current_snapshot(), slipstream.add_unreported_relations(ARRAY(SELECT slipstream.describe_recent_rows(maximum_age)), maximum_age),
         ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_rewritten_builtins(
             ARRAY(SELECT oid FROM pg_proc WHERE oid < 16384 AND age(xmin) BETWEEN -134217728 AND maximum_age), false) entry)
     INTO snapshot, recent_rows, builtins;
@@ -181,7 +168,8 @@ BEGIN
             WHERE pubname = ANY ('{/* publications */}') AND CASE WHEN age(r.xmin) <= maximum_age THEN jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}' END) THEN
         PERFORM slipstream.report_gap('publication slipstream has a row filter or a column list');
     END IF;
-    PERFORM slipstream.defer_mismatched_tables();
+    INSERT INTO slipstream.deferred_table SELECT (entry ->> 'oid')::oid FROM unnest(recent_rows) entry
+    WHERE CASE WHEN entry #> '{definition,isManaged}' = 'true' THEN slipstream.is_published_in_snapshot((entry ->> 'oid')::oid) END;
     SELECT jsonb_object_agg(class, hash),
         array_agg(slipstream.make_entry('event', 'inventory', 0::oid, 0, 0::oid, jsonb_build_object('listedClass', class, 'keys', coalesce(keys, '{}'))) ORDER BY n)
             FILTER (WHERE is_exhaustive OR to_jsonb(hash) IS DISTINCT FROM state.audited_hashes -> class)
@@ -201,14 +189,16 @@ BEGIN
         recent_rows := '{}';
     END IF;
     IF hashes = state.audited_hashes AND NOT is_exhaustive AND maximum_age BETWEEN 0 AND 10000000 THEN
+        PERFORM slipstream.defer_mismatched_tables();
         RETURN;
     END IF;
     UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes,
         first_audit_xid = least(first_audit_xid, pg_current_xact_id());
-    PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', jsonb_agg(entry)))])
+    PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', jsonb_agg(entry ORDER BY n)))])
     FROM (SELECT *, sum(pg_column_size(entry)) OVER (ORDER BY n) AS end_offset FROM unnest(recent_rows) WITH ORDINALITY e(entry, n)) sized
-    GROUP BY n / 10000, end_offset >> 26;
+    GROUP BY n / 10000, end_offset >> 26 ORDER BY min(n);
     PERFORM slipstream.emit_payload(snapshot, lists || builtins);
+    PERFORM slipstream.defer_mismatched_tables();
 END $$;
 
 -- Captures what the transactions xids have changed in a scope of uncaptured.go, and tells replicas so.

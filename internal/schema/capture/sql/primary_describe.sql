@@ -157,7 +157,9 @@ BEGIN
         -- From version 18, attnotnull is also set by a constraint that is NOT VALID.
         'notNull', attnotnull AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
-        'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
+        'compression', attcompression, 'generated', attgenerated, 'defaultOID', d.oid::bigint,
+        'default', slipstream.deparse_expression(d.adbin, -- See describe_unreported_relation.
+            CASE WHEN attgenerated = '' AND current_setting('slipstream.is_deparsing_unlocked', true) = 'on' THEN 0 ELSE attrelid END),
         -- A store copies the table if this is no valid array.
         'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_type(atttypid, '{xml,xml[],jsonpath,jsonpath[]}') THEN 'inexact'
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.

@@ -139,7 +139,8 @@ END $$;
 
 -- NULL stands for all tables.
 CREATE OR REPLACE FUNCTION slipstream.filter_identity_changes(oids oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
-    SELECT ARRAY(SELECT table_oid FROM slipstream.list_identity_changes(coalesce(oids, slipstream.list_identity_candidates())))
+    SELECT ARRAY(SELECT table_oid FROM slipstream.list_identity_changes(coalesce(oids, slipstream.list_identity_candidates()))
+        WHERE oids IS NOT NULL OR slipstream.is_published_in_snapshot(table_oid) OR slipstream.is_audited(table_oid))
 $$;
 
 -- It leaves a table that it cannot change to a relay.

@@ -10,7 +10,7 @@ BEGIN
         UNION ALL SELECT pg_catalog.format('DROP ROUTINE IF EXISTS %s CASCADE', oid::pg_catalog.regprocedure) FROM pg_catalog.pg_proc
             WHERE pronamespace = pg_catalog.to_regnamespace('slipstream') AND (proname = ANY ('{/* installed functions */}')
                 -- Earlier releases have created these.
-                OR proname IN ('sample_zone', 'digest_all_zones', 'digest_stemmers', 'sort_texts', 'digest_text_functions',
+                OR proname IN ('describe_bare_table', 'sample_zone', 'digest_all_zones', 'digest_stemmers', 'sort_texts', 'digest_text_functions',
                     'capture_untriggered', 'describe_labels', 'get_request_lock_class', 'is_user_function', 'list_calls',
                     'list_unpublish_requests', 'unpublish_requested_tables'))
     LOOP

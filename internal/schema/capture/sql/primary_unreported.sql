@@ -1,4 +1,4 @@
--- EXPLAIN ANALYZE creates a table or a materialized view without an event trigger, and the next audit describes it.
+-- EXPLAIN ANALYZE and extensions create a table or a materialized view without an event trigger, and the next audit describes it.
 -- A command that alters or uses it earlier describes it first. Replicas that have the relation ignore that.
 
 -- The command's relations and those that its objects refer to, except the ones that it has created.
@@ -34,7 +34,9 @@ BEGIN
         WHERE c.oid = ANY (candidates) AND CASE
             WHEN slipstream.is_published_in_snapshot(c.oid) OR relkind = 'm' AND relreplident <> 'd' AND tag NOT LIKE 'ALTER %' THEN false
             WHEN age(creation.xmin) > (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state) THEN false
-            ELSE NOT slipstream.is_extension_member('pg_class', c.oid) AND NOT EXISTS (SELECT FROM (
+            WHEN slipstream.is_extension_member('pg_class', c.oid) THEN false
+            WHEN NOT slipstream.is_own(creation.xmin) OR slipstream.list_managed_relations(ARRAY[c.oid]) <> '{}' THEN true
+            ELSE NOT EXISTS (SELECT FROM (
                     SELECT xmin, xmax, cmin FROM pg_index WHERE indrelid = c.oid AND indisvalid
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_policy WHERE polrelid = c.oid
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_inherits WHERE inhrelid = c.oid

@@ -88,7 +88,7 @@ DECLARE
 BEGIN
     IF cardinality(candidates) > 0 THEN
         INSERT INTO slipstream.deferred_table SELECT table_oid FROM slipstream.check_eligibility(candidates)
-        WHERE (refusal IS NULL) <> slipstream.is_published_in_snapshot(table_oid);
+        WHERE (refusal IS NULL) <> slipstream.is_published_in_snapshot(table_oid) AND (refusal IS NOT NULL OR slipstream.is_audited(table_oid));
     END IF;
 END $$;
 

@@ -1,0 +1,149 @@
+package schema
+
+import (
+	"slices"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
+)
+
+// hookingFixture makes tcn look like an extension with hooks. The primary has one session, so the setting stands for a preloaded library.
+const hookingFixture = `CREATE EXTENSION tcn; SET session_preload_libraries = '$libdir/tcn.so';
+	CREATE SCHEMA chunks; CREATE TABLE chunks.by_oid (relation regclass); CREATE TABLE chunks.by_name (schema_name name, table_name name PRIMARY KEY);
+	ALTER EXTENSION tcn ADD SCHEMA chunks; ALTER EXTENSION tcn ADD TABLE chunks.by_oid; ALTER EXTENSION tcn ADD TABLE chunks.by_name;`
+
+func (p *pair) listTablesWithCause(cause capture.RefusalCause) (names []string) {
+	p.t.Helper()
+	tables, err := capture.ListIneligibleTables(p.t.Context(), p.primary)
+	p.must(err)
+	for _, table := range tables {
+		if table.Cause == cause {
+			names = append(names, table.Name)
+		}
+	}
+	return names
+}
+
+func TestTablesThatAPreloadedExtensionManagesAreRefused(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, hookingFixture+`
+		CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE chunks.in_schema (LIKE plain INCLUDING ALL);
+		CREATE TABLE "Named" (LIKE plain INCLUDING ALL); INSERT INTO chunks.by_name VALUES ('public', 'Named'), ('other', 'plain');
+		CREATE TABLE listed (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE listed_part PARTITION OF listed DEFAULT;
+		INSERT INTO chunks.by_oid VALUES ('listed'), (NULL);
+		CREATE TABLE parent (LIKE plain INCLUDING ALL); CREATE TABLE triggered (PRIMARY KEY (id)) INHERITS (parent);
+		CREATE TRIGGER hook AFTER INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION triggered_change_notification();
+		CREATE TABLE labeled (LIKE plain INCLUDING ALL); INSERT INTO pg_seclabel VALUES ('labeled'::regclass, 'pg_class'::regclass, 1, 'tcn', 'MASKED');
+		CREATE FUNCTION handle(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+		CREATE ACCESS METHOD columnar TYPE TABLE HANDLER handle; CREATE TABLE columnar (id int PRIMARY KEY) USING columnar;
+		CREATE ACCESS METHOD alias TYPE TABLE HANDLER heap_tableam_handler; CREATE TABLE aliased (id int PRIMARY KEY) USING alias;
+		CREATE VIEW report AS TABLE "Named"`)
+	for _, name := range []string{"chunks.in_schema", `"Named"`, "listed", "parent", "triggered", "labeled", "report"} {
+		p.checkRefused("TABLE "+name, "the extension tcn manages it")
+	}
+	p.checkRefused("TABLE columnar", "columnar manages it")
+	for _, name := range []string{"plain", "aliased", "ONLY parent", "chunks.by_name"} {
+		p.checkSameResult("SELECT t::text FROM " + name + " t")
+	}
+
+	p.run("INSERT INTO chunks.by_oid VALUES ('plain')")
+	p.checkRefused("TABLE plain", "the extension tcn manages it")
+	p.run("SELECT")
+	if pgtest.QueryValue[bool](t, p.primary, "SELECT slipstream.is_published('plain'::regclass)") {
+		t.Error("a managed table is still published")
+	}
+
+	for _, settings := range []string{"RESET session_preload_libraries", "SET session_preload_libraries = tcn; SET slipstream_capture.passive_extensions = 'a, tcn'"} {
+		p.exec(settings)
+		if actual := p.listTablesWithCause(capture.CauseManaged); !slices.Equal(actual, []string{"public.columnar"}) {
+			t.Errorf("after %s the managed tables are %q, expected only public.columnar", settings, actual)
+		}
+	}
+	p.exec("BEGIN; RESET ALL; CREATE ROLE masked; ALTER ROLE masked SET session_preload_libraries = tcn")
+	if actual := p.listTablesWithCause(capture.CauseManaged); !slices.Contains(actual, "public.labeled") {
+		t.Errorf("with a library of one role the managed tables are %q, expected public.labeled among them", actual)
+	}
+	p.exec("ROLLBACK")
+	p.run("INSERT INTO plain VALUES (1)")
+	p.run("SELECT")
+	p.copyTables()
+	p.checkSameResult("SELECT id::text FROM plain")
+}
+
+func TestManagedTablesChangeWithoutTriggersAndWithoutASeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, hookingFixture+"CREATE TABLE reading (id int PRIMARY KEY, amount int DEFAULT 1)")
+	const columnsSQL = `SELECT concat_ws(' ', attrelid::regclass, attname, atttypid::regtype) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+		WHERE relkind = 'r' AND relname ~ '^(reading|chunk)' AND attnum > 0 AND NOT attisdropped`
+	for _, sql := range []string{
+		"CREATE TABLE chunks.chunk_1 (PRIMARY KEY (id)) INHERITS (reading)",
+		"CREATE TABLE chunks.chunk_packed (id int, amount bytea)", "ALTER TABLE chunks.chunk_packed ADD note text, DROP amount",
+		"ALTER TABLE chunks.chunk_packed RENAME note TO remark", "ALTER TABLE chunks.chunk_packed ALTER id TYPE bigint, ENABLE ROW LEVEL SECURITY",
+		"ALTER TABLE chunks.chunk_packed RENAME TO chunk_2",
+	} {
+		p.execWithoutTriggers(sql)
+		p.run("SELECT")
+		p.checkSameResult(columnsSQL)
+		p.checkRefused("TABLE reading", "the extension tcn manages it")
+	}
+
+	p.execWithoutTriggers("CREATE TABLE chunks.chunk_altered (PRIMARY KEY (id)) INHERITS (reading)")
+	p.run("ALTER TABLE reading ADD note text")
+	p.execWithoutTriggers("CREATE TABLE chunks.chunk_locked (PRIMARY KEY (id)) INHERITS (reading)")
+	holder := p.primaryServer.Open(t)
+	pgtest.Exec(t, holder, "BEGIN; LOCK chunks.chunk_locked")
+	p.run("SELECT")
+	pgtest.Exec(t, holder, "COMMIT")
+	p.checkSameResult(columnsSQL)
+
+	p.execWithoutTriggers("DROP TABLE chunks.chunk_1, chunks.chunk_altered, chunks.chunk_locked")
+	p.run("SELECT")
+	p.checkSameResult("SELECT r::text FROM reading r")
+}
+
+func TestTableCreatedWithoutTriggersIsCopiedAlone(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1)")
+	p.run("SELECT")
+	p.execWithoutTriggers(`CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (2);
+		CREATE SCHEMA queue; CREATE TABLE queue.job (id serial PRIMARY KEY, body text UNIQUE DEFAULT 'a', size int GENERATED ALWAYS AS (length(body)) STORED);
+		INSERT INTO queue.job DEFAULT VALUES; CREATE POLICY own ON queue.job USING (id = 1); ALTER TABLE queue.job ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE queue.log (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE queue.log_rest PARTITION OF queue.log DEFAULT`)
+	p.run("SELECT")
+	p.checkRefused("TABLE event", "waiting to be published")
+	p.run("SELECT")
+	if copied, expected := p.copyTables(), []string{"event_2", "job"}; !slices.Equal(copied, expected) {
+		t.Errorf("copied tables %q, expected %q", copied, expected)
+	}
+	p.execWithoutTriggers("CREATE TABLE queue.indexed (id int PRIMARY KEY, body text DEFAULT 'a'); INSERT INTO queue.indexed VALUES (1)")
+	p.run("CREATE INDEX ON queue.indexed (body)")
+	p.run("SELECT")
+	p.copyTables()
+	p.run("INSERT INTO queue.job (body) VALUES ('bb'); INSERT INTO queue.log VALUES (1)")
+	for _, sql := range []string{"SELECT e::text FROM event e", "SELECT j::text FROM queue.job j", "SELECT l::text FROM queue.log l",
+		"SELECT i::text FROM queue.indexed i", "SELECT qual FROM pg_policies WHERE policyname = 'own'"} {
+		p.checkSameResult(sql)
+	}
+}
+
+func TestTableThatCanBecomeAHypertableIsPublishedOnceItHasRows(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE EXTENSION tcn; UPDATE pg_extension SET extname = 'timescaledb' WHERE extname = 'tcn'")
+	p.run(`CREATE TABLE reading (sensor serial, taken_at timestamptz, PRIMARY KEY (sensor, taken_at)); CREATE TABLE tick (number bigint PRIMARY KEY);
+		CREATE TABLE account (id serial PRIMARY KEY, opened_at date); CREATE TABLE token (id uuid PRIMARY KEY DEFAULT gen_random_uuid())`)
+	const publishedSQL = "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables WHERE schemaname = 'public'"
+	if actual := pgtest.QueryValue[string](t, p.primary, publishedSQL); actual != "account token" {
+		t.Errorf("published tables %q, expected account and token", actual)
+	}
+	p.checkRefused("TABLE reading", "hypertable")
+
+	holder := p.primaryServer.Open(t)
+	pgtest.Exec(t, holder, "BEGIN; LOCK tick")
+	p.run("INSERT INTO reading (taken_at) VALUES ('2020-01-01')")
+	p.run("SELECT")
+	p.copyTables()
+	p.checkSameResult("SELECT sensor::text FROM reading")
+	p.run("TRUNCATE reading; ALTER TABLE reading ADD amount int")
+	p.checkSameResult("SELECT sensor::text FROM reading")
+}
