@@ -20,7 +20,7 @@ func TestOwnerChecksReadNoRowOfALargeObject(t *testing.T) {
 		for range 7 { // The sixth execution can choose a generic plan.
 			p.exec("SELECT slipstream.capture_access(false)")
 			if start != "BEGIN" { // This query's plan depends on the statistics.
-				_, err := capture.ReadRoleSnapshot(t.Context(), p.primary, 0)
+				_, err := capture.ReadRoleSnapshot(t.Context(), p.primary)
 				p.must(err)
 			}
 		}

@@ -218,7 +218,7 @@ func (p *pair) replay() error {
 	}
 	p.must(capture.RecordAccess(p.t.Context(), p.primary, true))
 	p.must(capture.UpdateDeferredTables(p.t.Context(), p.primary))
-	_, err := capture.AuditCatalogs(p.t.Context(), p.primary)
+	_, err := capture.AuditCatalogs(p.t.Context(), p.primary, false)
 	p.must(err)
 	return p.replayLog()
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema/capture"
-	"slipstream/internal/testsupport"
 )
 
 func TestCaptureWaitsForRoleCatalogWithoutHoldingAnother(t *testing.T) {
@@ -35,29 +33,5 @@ func TestCaptureWaitsForRoleCatalogWithoutHoldingAnother(t *testing.T) {
 	})
 	if heldCount != 0 {
 		t.Errorf("the capture holds %d catalog locks while it waits, expected 0", heldCount)
-	}
-}
-
-func TestRolesAreUnknownWhileRevokeAwaitsStandby(t *testing.T) {
-	t.Parallel()
-	server := pgtest.StartPrimary(t, map[string]string{"synchronous_standby_names": "absent", "synchronous_commit": "local"})
-	conn := server.Open(t)
-	pgtest.Exec(t, conn, "CREATE ROLE team; CREATE ROLE app IN ROLE team; CREATE TABLE note (id int)")
-	var commits sync.WaitGroup
-	defer commits.Wait()
-	defer pgtest.Exec(t, conn, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
-	for index, statement := range []string{"INSERT INTO note VALUES (1)", "REVOKE team FROM app", "INSERT INTO note VALUES (2)"} {
-		writer := server.Open(t)
-		pgtest.Exec(t, writer, "BEGIN; SET LOCAL synchronous_commit = on; "+statement)
-		xid := pgtest.QueryValue[uint32](t, writer, "SELECT pg_current_xact_id()::xid")
-		commits.Go(func() { _, _ = writer.Exec(t.Context(), "COMMIT") })
-		pgtest.WaitUntil(t, "the commit waits for the standby", func() bool {
-			return pgtest.QueryValue[int](t, conn, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'") == index+1
-		})
-		snapshot, err := capture.ReadRoleSnapshot(t.Context(), conn, xid)
-		testsupport.RequireNoError(t, err)
-		if isUnknown, expected := snapshot.Hash == "", index > 0; isUnknown != expected {
-			t.Errorf("after %s: isUnknown is %t, expected %t", statement, isUnknown, expected)
-		}
 	}
 }

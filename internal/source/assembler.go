@@ -76,7 +76,7 @@ type Assembler struct {
 	completePayload func([]byte) ([]byte, error)
 	// checker is nil or Config.CommitChecker, and checkCommit calls it.
 	checker     CommitChecker
-	checkCommit func(xid uint32) []byte
+	checkCommit func(xid uint32) ([]byte, error)
 	// recent caches the latest lookup in transactions.
 	recent *transaction
 	pool   []*transaction
@@ -230,7 +230,9 @@ func (a *Assembler) Commit(top uint32, position change.Position, commitTime chan
 		if err := a.sink.Flush(); err != nil {
 			return err
 		}
-		if payload := a.checkCommit(top); payload != nil {
+		if payload, err := a.checkCommit(top); err != nil {
+			return err
+		} else if payload != nil {
 			if err := a.AddChange(top, top, &change.Change{Op: change.OpSchema, Payload: payload}); err != nil {
 				return err
 			}

@@ -9,8 +9,8 @@ import (
 
 type countingChecker struct{ checkCount int }
 
-func (*countingChecker) IsCheckedPayload(payload []byte) bool       { return string(payload) == "revoke" }
-func (*countingChecker) CheckCommit(context.Context, uint32) []byte { return nil }
+func (*countingChecker) IsCheckedPayload(payload []byte) bool                { return string(payload) == "revoke" }
+func (*countingChecker) CheckCommit(context.Context, uint32) ([]byte, error) { return nil, nil }
 
 func (c *countingChecker) NeedsCheck(uint32) bool {
 	c.checkCount++

@@ -73,8 +73,8 @@ type CommitChecker interface {
 	IsCheckedPayload(payload []byte) bool
 	// NeedsCheck does not block.
 	NeedsCheck(xid uint32) bool
-	// CheckCommit returns the payload of a schema change to add to the transaction, or nil.
-	CheckCommit(ctx context.Context, xid uint32) []byte
+	// CheckCommit returns the payload of a schema change to add to the transaction, or nil. It can block until ctx ends.
+	CheckCommit(ctx context.Context, xid uint32) ([]byte, error)
 }
 
 // Config configures a Source.
@@ -97,10 +97,10 @@ type Config struct {
 	LogsLoads bool
 }
 
-// NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload with ctx.
+// NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload and CommitChecker with ctx.
 func (c Config) NewAssembler(ctx context.Context, sink Sink) *Assembler {
 	a := NewAssembler(sink)
-	a.checker, a.checkCommit = c.CommitChecker, func(xid uint32) []byte { return c.CommitChecker.CheckCommit(ctx, xid) }
+	a.checker, a.checkCommit = c.CommitChecker, func(xid uint32) ([]byte, error) { return c.CommitChecker.CheckCommit(ctx, xid) }
 	if c.CompletePayload != nil {
 		a.completePayload = func(payload []byte) ([]byte, error) { return c.CompletePayload(ctx, payload) }
 	}

@@ -1,9 +1,13 @@
 package schema
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -57,4 +61,63 @@ func TestRowsFollowTheAuditOnPgoutput(t *testing.T) {
 		pgtest.Exec(t, blocker, "ROLLBACK")
 		pgtest.WaitUntil(t, "the replica denies the read", func() bool { return readSalaries() == "SQLSTATE 42501" })
 	}
+}
+
+// checkNoLeak reads the salaries until the replica denies that, and fails if it has shown the row that alice must never see.
+func checkNoLeak(t *testing.T, c *clustertest.Cluster, sql string) {
+	t.Helper()
+	pgtest.WaitUntil(t, "the replica denies the read", func() bool {
+		result := queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, sql)
+		if result == "2" {
+			t.Fatal("alice has read the row that committed with her revocation")
+		}
+		return result == "SQLSTATE 42501"
+	})
+}
+
+func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + "CREATE TABLE staging (id int PRIMARY KEY)"})
+	ctx, cancel := context.WithCancel(t.Context())
+	var loop sync.WaitGroup
+	defer loop.Wait()
+	defer cancel()
+	loader := c.ConnectPrimary(t)
+	loop.Go(func() {
+		for notify.Sleep(ctx, 10*time.Millisecond) {
+			if _, err := loader.Exec(t.Context(), "TRUNCATE staging; INSERT INTO staging VALUES (1)"); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	for range 4 {
+		c.ExecPrimary(t, "GRANT SELECT ON salary TO payroll; DELETE FROM salary WHERE id = 1")
+		c.WaitUntilCaughtUp(t)
+		c.ExecPrimary(t, "UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'; INSERT INTO salary VALUES (1)")
+		checkNoLeak(t, c, countSalaries)
+	}
+}
+
+func TestSchemaChangeWithoutRowsFollowsTheAudit(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + `INSERT INTO salary VALUES (1);
+		CREATE VIEW own_salary AS SELECT id FROM salary WHERE id = 0; GRANT SELECT ON own_salary TO payroll`})
+	c.ExecPrimary(t, "UPDATE salary SET id = id") // The relay marks the first commit of a connection.
+	c.WaitUntilCaughtUp(t)
+	c.WaitUntilCaughtUp(t)
+	blocker := c.ConnectPrimary(t)
+	pgtest.Exec(t, blocker, "BEGIN; SELECT FROM slipstream.capture_state FOR UPDATE") // It delays the audit.
+	markCount := c.GetRelayStatus(t, 0).UndescribedCommits
+	c.ExecPrimary(t, `CREATE OR REPLACE VIEW own_salary AS SELECT id FROM salary;
+		UPDATE pg_class SET relacl = NULL WHERE relname = 'own_salary'`)
+	const countSQL = "SELECT count(*) FROM own_salary"
+	pgtest.WaitUntil(t, "the relay marks the commit", func() bool {
+		if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSQL) == "2" {
+			t.Fatal("alice has read the view that committed with her revocation")
+		}
+		return c.GetRelayStatus(t, 0).UndescribedCommits > markCount
+	})
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	checkNoLeak(t, c, countSQL)
 }

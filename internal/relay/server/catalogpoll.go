@@ -36,13 +36,15 @@ const (
 // catalogPoller captures the catalog changes that fire no event trigger, and allows a heartbeat only once they are captured.
 type catalogPoller struct {
 	config Config
-	// secretsSession and roles, which is nil on the WAL source, belong to the goroutine that decodes.
+	// secretsSession and commits, which is nil on the WAL source, belong to the goroutine that decodes.
 	secretsSession *primary.Session
-	roles          *roleChecker
+	commits        *commitChecker
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
 	// hasRepeatedAccess is set once this process has sent all roles. An older relay can have omitted their passwords.
 	hasRepeatedAccess atomic.Bool
+	// needsInventory makes the next audit list all objects, even if their keys are those of the previous one.
+	needsInventory atomic.Bool
 	// accessDueTime and accessDuration belong to pollAccessIfDue.
 	accessDueTime  time.Time
 	accessDuration time.Duration
@@ -65,8 +67,6 @@ type commitQueue struct {
 	// xids are the latest of those that have not been captured.
 	xids          []uint32
 	reportedCount int
-	// optionalCount is the number of the latest reported commits that a capture need not wait for.
-	optionalCount int
 	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start, of its last capture with locks,
 	// or of the end of pauseRoleChanges.
 	seriesStartTime, lastReportTime, lockTime time.Time
@@ -96,11 +96,6 @@ func (p *catalogPoller) requireAudit() {
 
 // addCommit is source.Config.ReportUncaptured.
 func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
-	p.enqueueCommit(scope, xid, false)
-}
-
-// enqueueCommit is addCommit. isChangeVisible is set if a capture finds the change before xid is visible, which can await a synchronous standby.
-func (p *catalogPoller) enqueueCommit(scope capture.Scope, xid uint32, isChangeVisible bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := p.uncaptured[scope]
@@ -111,9 +106,6 @@ func (p *catalogPoller) enqueueCommit(scope capture.Scope, xid uint32, isChangeV
 	queue.lastReportTime = now
 	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
 	queue.reportedCount++
-	if queue.optionalCount++; !isChangeVisible {
-		queue.optionalCount = 0
-	}
 	if scope == capture.ScopeObjects {
 		p.requireAudit()
 	} else if p.heartbeats != nil && (now.Sub(queue.seriesStartTime) < lockingCaptureDelay || now.Before(queue.lockTime)) { // Later ones wait for a periodic heartbeat.
@@ -132,10 +124,10 @@ func (p *catalogPoller) countCommits() int {
 func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scope capture.Scope, poll func() error) error {
 	queue := p.uncaptured[scope]
 	p.mutex.Lock()
-	commits, reportedCount := capture.Commits{XIDs: queue.xids, RequiredCount: max(len(queue.xids)-queue.optionalCount, 0)}, queue.reportedCount
+	xids, reportedCount := queue.xids, queue.reportedCount
 	needsLocks := scope == capture.ScopeAccess && time.Since(queue.lockTime) > lockingCaptureDelay
 	p.mutex.Unlock()
-	if len(commits.XIDs) == 0 {
+	if len(xids) == 0 {
 		return poll()
 	}
 	// A capture lets replicas publish the commits, which can have altered an event trigger.
@@ -145,9 +137,9 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	var err error
 	startTime, isBlocked := time.Now(), false
 	if needsLocks {
-		isBlocked, err = capture.RecordCommitsWithLocks(ctx, conn, scope, commits)
+		isBlocked, err = capture.RecordCommitsWithLocks(ctx, conn, scope, xids)
 	} else {
-		err = capture.RecordCommits(ctx, conn, scope, commits)
+		err = capture.RecordCommits(ctx, conn, scope, xids)
 	}
 	if err != nil {
 		return err
@@ -166,7 +158,7 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 
 // addSecrets is source.Config.CompletePayload.
 func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (completed []byte, err error) {
-	p.roles.observePayload(payload)
+	p.commits.observePayload(payload)
 	if !description.LacksSecrets(payload) {
 		return payload, nil
 	}
@@ -265,10 +257,10 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureMonitor) {
 		default:
 		}
 		p.mutex.Unlock()
-		startTime, hasFoundChanges := time.Now(), false
+		startTime, hasFoundChanges, needsInventory := time.Now(), false, p.needsInventory.Swap(false)
 		err := guard.runQuery(ctx, session, auditTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return p.captureCommits(ctx, conn, capture.ScopeObjects, func() (err error) {
-				hasFoundChanges, err = capture.AuditCatalogs(ctx, conn)
+				hasFoundChanges, err = capture.AuditCatalogs(ctx, conn, needsInventory)
 				return err
 			})
 		})
@@ -277,6 +269,7 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureMonitor) {
 		interval := minAuditInterval
 		if err != nil {
 			interval = relay.RetryInterval
+			p.needsInventory.CompareAndSwap(false, needsInventory)
 		} else if !isFirst {
 			factor := time.Duration(auditCostFactor)
 			if hasFoundChanges {

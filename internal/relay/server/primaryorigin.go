@@ -187,8 +187,8 @@ func (o *primaryOrigin) openSource() error {
 	if o.identity.Source == SourceWAL {
 		o.source = wal.New(config)
 	} else {
-		o.catalogs.roles = newRoleChecker(o.catalogs, filepath.Join(config.StateDirectory, roleHashFileName))
-		config.CommitChecker = o.catalogs.roles
+		o.catalogs.commits = newCommitChecker(o.catalogs, filepath.Join(config.StateDirectory, roleHashFileName))
+		config.CommitChecker = o.catalogs.commits
 		o.source = pgoutput.New(config)
 	}
 	return os.MkdirAll(config.StateDirectory, 0o700)
@@ -202,14 +202,14 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 	if err := o.avoidUsedSlot(ctx); err != nil {
 		return change.History{}, 0, err
 	}
-	o.catalogs.roles.startLog(ctx)
+	o.catalogs.commits.startLog(ctx)
 	return o.source.Initialize(ctx)
 }
 
 // Run implements source.Source. WAL that repeatedly cannot be decoded is a gap. The relay keeps its source all the same.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	defer o.catalogs.secretsSession.Close()
-	defer o.catalogs.roles.forgetSnapshot()
+	defer o.catalogs.commits.forgetSnapshot()
 	o.sourceStart.Store(&after)
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {

@@ -55,13 +55,13 @@ func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
 }
 
 // AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
-// a write that fired no event trigger. It scans the largest catalogs.
-func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool, _ error) {
-	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)", hasWrittenSQL)
+// a write that fired no event trigger. It scans the largest catalogs. Without isExhaustive it omits the unchanged lists of objects.
+func AuditCatalogs(ctx context.Context, primary *pgx.Conn, isExhaustive bool) (hasFoundChanges bool, _ error) {
+	return runCaptureTransaction(ctx, primary, "audit the catalogs", fmt.Sprintf("audit_catalogs(%t)", isExhaustive), hasWrittenSQL)
 }
 
 // ProbeCatalogs returns a value that changes with every committed write to a catalog row that AuditCatalogs reads, and with the connection.
-// Temporary tables and functions do not change it.
+// Temporary tables and functions do not change it, and neither do writes that leave the audited fields of a pg_class row equal, as TRUNCATE does.
 func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ error) {
 	if err := primary.QueryRow(ctx, "SELECT slipstream.probe_catalogs()").Scan(&version); err != nil {
 		return "", fmt.Errorf("probe the catalogs: %w", err)
@@ -69,30 +69,21 @@ func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ er
 	return version, nil
 }
 
-// Commits are those that a source has marked as undescribed.
-type Commits struct {
-	// XIDs are in commit order.
-	XIDs []uint32
-	// RequiredCount is the number of leading XIDs that have to be visible before a capture. The others only follow a change that is visible already.
-	RequiredCount int
-}
-
 // RecordCommits captures what undescribed commits have changed in scope, and tells replicas so.
-func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, commits Commits) error {
-	_, err := recordCommits(ctx, primary, "capture_commits", scope, commits)
+func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+	_, err := recordCommits(ctx, primary, "capture_commits", scope, xids)
 	return err
 }
 
 // RecordCommitsWithLocks is RecordCommits for ScopeAccess that, if it can, delays further role changes until it has committed.
 // isBlocked is set if another transaction has prevented that.
-func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, commits Commits) (isBlocked bool, _ error) {
-	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, commits)
+func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) (isBlocked bool, _ error) {
+	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, xids)
 }
 
-func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, commits Commits) (isBlocked bool, _ error) {
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(commits.XIDs), "[]"), " ", ",")
-	// A parameter would change the function's signature, and a relay of another release can have installed it.
-	call := fmt.Sprintf("%s('%s', '{%s}') FROM pg_catalog.set_config('slipstream.required_commit_count', '%d', true)", function, scope, list, commits.RequiredCount)
+func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, xids []uint32) (isBlocked bool, _ error) {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
+	call := fmt.Sprintf("%s('%s', '{%s}')", function, scope, list)
 	return runCaptureTransaction(ctx, primary, "capture a catalog change that fired no event trigger", call,
 		"pg_catalog.current_setting('slipstream.has_role_locks', true) = 'f'")
 }

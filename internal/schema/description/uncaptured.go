@@ -98,26 +98,19 @@ func (w UncapturedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enco
 	return scopes, EncodeEvents(entries...)
 }
 
-// ChangesPrivileges reports whether a payload describes a GRANT or REVOKE on a relation, column, function or schema.
-func ChangesPrivileges(encoded []byte) bool {
-	if !bytes.Contains(encoded, []byte(`"patch"`)) || !bytes.Contains(encoded, []byte(`"privileges"`)) {
-		return false
-	}
-	p, err := ParsePayload(encoded)
-	return err == nil && slices.ContainsFunc(p.Entries, func(e Entry) bool {
-		return e.Mode == ModePatch && e.Class != ClassRole && e.Class != ClassDatabase && e.Definition["privileges"] != nil
-	})
+// IsFromCommand reports whether a payload describes catalog rows that its transaction has written, unlike a relay's captures and audits.
+func IsFromCommand(payload []byte) bool {
+	return !hasEntry(payload, "class", ClassDatabase) &&
+		(hasEntry(payload, "mode", ModeSet) || hasEntry(payload, "mode", ModePatch) || hasEntry(payload, "mode", ModeDrop))
+}
+
+// hasEntry searches for a field as PostgreSQL formats jsonb. Inside a string, the quotes would be escaped.
+func hasEntry[T Class | Mode](payload []byte, field string, value T) bool {
+	return bytes.Contains(payload, fmt.Appendf(nil, "%q: %q", field, value))
 }
 
 // CanResumeSnapshots reports whether a payload from the primary's WAL has an entry of ClassCaptured.
-func CanResumeSnapshots(payload []byte) bool {
-	return bytes.Contains(payload, []byte(`"class": "`+ClassCaptured+`"`))
-}
-
-// CapturesCommit reports whether that entry names the transaction xid and scope.
-func CapturesCommit(payload []byte, scope capture.Scope, xid uint32) bool {
-	return bytes.Contains(payload, fmt.Appendf(nil, `"oid": %d,`, xid)) && bytes.Contains(payload, fmt.Appendf(nil, `"scope": %q`, scope))
-}
+func CanResumeSnapshots(payload []byte) bool { return hasEntry(payload, "class", ClassCaptured) }
 
 // IsCompleteCapture reports whether that entry says that the capture includes every earlier commit.
 func IsCompleteCapture(payload []byte) bool {

@@ -219,7 +219,10 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	defer socket.Close()
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
-	assembler := s.config.NewAssembler(ctx, sink)
+	// A check of a commit must not outlast the connection. The assembler outlasts groupCtx after an error of the walsender.
+	checkCtx, cancelChecks := context.WithCancel(ctx)
+	defer cancelChecks()
+	assembler := s.config.NewAssembler(checkCtx, sink)
 	// A slot that has passed the last commit proves that the primary has it. Otherwise the commit is decoded
 	// again, and the slot stays until a later one is durable.
 	start, isSummarized := after, s.summarized == progress{lineage.History, after}
@@ -247,6 +250,7 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 		if err != nil {
 			return fmt.Errorf("start replication from slot %s: %w", s.config.SlotName, err)
 		}
+		defer context.AfterFunc(groupCtx, cancelChecks)()
 		group.Go(func() error { return feedback.run(groupCtx) })
 		group.Go(func() error { return feedback.sender.Watch(groupCtx, s.config.PrimaryDSN, feedback.getFlushed) })
 		if err := assembler.Reset(lineage.History); err != nil {

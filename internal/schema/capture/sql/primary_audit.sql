@@ -202,18 +202,14 @@ BEGIN
 END $$;
 
 -- Captures what the transactions xids have changed in a scope of uncaptured.go, and tells replicas so.
--- slipstream.required_commit_count is Commits.RequiredCount of poll.go. Without it, all are required.
 CREATE OR REPLACE FUNCTION slipstream.capture_commits(scope text, xids xid[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
 DECLARE
     start_time timestamptz := clock_timestamp();
-    required_xids xid[] := xids[:coalesce(nullif(current_setting('slipstream.required_commit_count', true), '')::integer, cardinality(xids))];
 BEGIN
-    -- A commit record is in the WAL before its transaction is visible. The others get 100 ms, because they can have DDL that fired no event trigger.
-    WHILE EXISTS (SELECT FROM unnest(CASE WHEN clock_timestamp() < start_time + interval '100 ms' THEN xids ELSE required_xids END) x
-        WHERE slipstream.get_xid_status(x) = 'in progress')
-    LOOP
-        IF clock_timestamp() > start_time + interval '2 s' AND EXISTS (SELECT FROM unnest(required_xids) x WHERE slipstream.get_xid_status(x) = 'in progress') THEN
-            RAISE 'one of the transactions % has changed a catalog, and its commit still waits for a synchronous standby', required_xids;
+    -- A commit record is in the WAL before its transaction is visible.
+    WHILE EXISTS (SELECT FROM unnest(xids) x WHERE slipstream.get_xid_status(x) = 'in progress') LOOP
+        IF clock_timestamp() > start_time + interval '2 s' THEN
+            RAISE 'one of the transactions % has changed a catalog, and its commit still waits for a synchronous standby', xids;
         END IF;
         PERFORM pg_sleep(0.001);
     END LOOP;

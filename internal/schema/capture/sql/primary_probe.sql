@@ -10,12 +10,16 @@ CREATE OR REPLACE FUNCTION slipstream.get_plan_id() RETURNS uuid LANGUAGE plpgsq
 CREATE OR REPLACE FUNCTION slipstream.probe_relations() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     previous text := current_setting('slipstream.relation_probe', true);
+    base_age bigint := age('3'::xid);
+    -- A transaction sends its invalidations just after it has become visible, and a new relation has none.
+    class_hash numeric := (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM pg_class
+        WHERE relnamespace <> 99 AND relpersistence <> 't' AND xmin <> '1');
     plan_id uuid;
     oids oid[];
 BEGIN
     IF previous <> '' THEN
         EXECUTE 'EXECUTE slipstream_relation_probe' INTO plan_id;
-        IF previous = concat(plan_id, (SELECT count(*) FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't')) THEN
+        IF previous = concat(plan_id, class_hash) THEN
             RETURN previous;
         END IF;
     END IF;
@@ -25,13 +29,14 @@ BEGIN
     oids := ARRAY(SELECT oid FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't');
     EXECUTE format('PREPARE slipstream_relation_probe AS SELECT slipstream.get_plan_id() WHERE ARRAY[''%s'']::oid[] IS NOT NULL', array_to_string(oids, ''','''));
     EXECUTE 'EXECUTE slipstream_relation_probe' INTO plan_id;
-    RETURN set_config('slipstream.relation_probe', concat(plan_id, cardinality(oids)), false);
+    RETURN set_config('slipstream.relation_probe', concat(plan_id, class_hash), false);
 EXCEPTION WHEN invalid_sql_statement_name THEN -- A failed call has deallocated the statement, and its rollback has restored the setting.
     PERFORM set_config('slipstream.relation_probe', '', false);
     RETURN slipstream.probe_relations();
 END $$;
 
--- probe_relations without the changes that leave every row version as it was, such as the in-place updates of VACUUM and ANALYZE.
+-- probe_relations without the changes that alter no description, such as those of TRUNCATE, VACUUM and ANALYZE. So it hashes the content
+-- of pg_class, and the row version only of a materialized view, because a concurrent refresh writes an equal row.
 -- It hashes pg_attribute and pg_index only if pg_class is unchanged, so the first such change after DDL still counts.
 CREATE OR REPLACE FUNCTION slipstream.probe_relation_rows() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -45,7 +50,9 @@ BEGIN
     IF previous ->> 'planVersion' = plan_version THEN
         RETURN previous ->> 'version';
     END IF;
-    SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't' AND xmin <> '1';
+    SELECT sum(hashtextextended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
+        relreplident, relispartition, relacl, reloptions, relpartbound, CASE relkind WHEN 'm' THEN (ctid, xmin) END)::text COLLATE "C", 0))
+    INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't';
     IF previous -> 'classHash' = to_jsonb(class_hash) THEN
         SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (
             SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid OFFSET 0) part
