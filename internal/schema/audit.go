@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,8 +18,10 @@ type auditedRow struct {
 	// Compared must be contained in the stored description. A difference needs a seed and no repair, because
 	// the rows since the write may have been converted by the outdated definition.
 	Compared description.Fields
-	// Copied replace the stored fields: the owner, the privileges and a column's storage.
+	// Copied replace the stored fields: the owner, the privileges, a comment, a column's storage and the version of its default.
 	Copied description.Fields
+	// Deparsed replace them too, but only if Copied differ, because SQL text also changes with the names of other objects.
+	Deparsed description.Fields
 	// IsRequired is set if the store must have the object, provided that it has its parent.
 	IsRequired bool
 	// Creation, unless it is empty, has the entries that create the object.
@@ -94,11 +96,13 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 		return err
 	case !isSame && isDeparsed:
 		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", description.ErrReseed, o.ObjectKey, o.Name)
+	case !isSame && o.Class == description.ClassIndex:
+		return r.markIndexesOutdated(ctx, o.parent)
 	case !isSame:
 		return newUncapturedError(o.ObjectKey, o.Name, "changed")
 	}
 	if e.Earlier != nil { // The event trigger of a DETACH PARTITION has sent e.
-		if err := r.checkEarlierVersion(o, e.Earlier); err != nil {
+		if err := r.checkEarlierVersion(o, e.Earlier, row.Copied["storage"]); err != nil {
 			return err
 		}
 		o.dirty, o.writer = true, r.payload.XID
@@ -112,6 +116,9 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 	if row.Copied == nil {
 		return nil
 	}
+	if !containsFields(o.fields, row.Copied) {
+		maps.Copy(row.Copied, row.Deparsed)
+	}
 	return r.mergeEntry(ctx, &description.Entry{Mode: description.ModeRefresh, Class: e.Class, OID: e.OID, Sub: e.Sub, Definition: row.Copied})
 }
 
@@ -120,11 +127,20 @@ func (r *reconciler) isAuditable(o *object) bool {
 	return r.payload.Includes(o.writer) && o.Reason == ""
 }
 
-// checkUnknownRow returns ErrReseed unless the row has its Creation, is a dropped column,
+// checkUnknownRow returns ErrReseed unless the row has its Creation, is an index, a comment or a dropped column,
 // or belongs to an object that the store lacks or an extension has created.
 func (r *reconciler) checkUnknownRow(ctx context.Context, e *description.Entry, row *auditedRow) error {
-	if len(row.Creation) > 0 {
+	switch {
+	case len(row.Creation) > 0:
 		return r.merge(ctx, row.Creation)
+	case e.Class == description.ClassIndex:
+		return r.markIndexesOutdated(ctx, e.Parent)
+	case e.Class == description.ClassComment:
+		if relation, err := r.findCreated(ctx, description.ClassRelation, e.OID); relation == nil {
+			return err
+		}
+		e.Definition = row.Copied
+		return r.mergeEntry(ctx, e)
 	}
 	observed, err := row.Compared.Decode()
 	if err != nil || e.Class == description.ClassColumn && observed.Type.ID == 0 {
@@ -176,27 +192,6 @@ func containsFields(stored, observed description.Fields) bool {
 	return true
 }
 
-// checkStorage has the column's table copied if its values were converted.
-func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error {
-	var observed description.ColumnStorage
-	stored, err := column.decodeStorage()
-	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil {
-		return err
-	}
-	column.dirty = column.dirty || observed.Xmin != stored.Xmin || observed.IsFromLaterCommand(stored) || observed.File != stored.File
-	if observed.IsConvertedSince(stored, column.writer) {
-		r.touchTable(column.OID).isRewritten = true
-	}
-	return nil
-}
-
-func (o *object) decodeStorage() (storage description.ColumnStorage, err error) {
-	if encoded := o.fields["storage"]; encoded != nil {
-		err = json.Unmarshal(encoded, &storage)
-	}
-	return storage, err
-}
-
 // checkInventory takes an entry of ClassInventory, and drops the objects that it does not list.
 func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) error {
 	var inventory struct {
@@ -209,8 +204,9 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 	if state, err := readAuditState(ctx, r.conn); err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
+	// A removed comment keeps its description, and foreignKeysSub is no comment.
 	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
-		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384
+		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')
 		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`, inventory.ListedClass, inventory.Keys)
 	if err != nil {
 		return err
@@ -218,6 +214,11 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 	for _, o := range unlisted {
 		switch {
 		case !r.isAuditable(o):
+		case o.Class == description.ClassIndex: // REINDEX CONCURRENTLY changes the OID.
+			err = r.markIndexesOutdated(ctx, o.parent)
+		case o.Class == description.ClassComment:
+			err = r.mergeEntry(ctx, &description.Entry{Mode: description.ModeRefresh, Class: o.Class, OID: o.OID, Sub: o.Sub,
+				Definition: description.Fields{"text": []byte("null")}})
 		case o.Class == description.ClassLabel || o.Class == description.ClassReplication:
 			parent, err := r.find(ctx, description.ObjectKey{Class: choose(o.Class == description.ClassLabel, description.ClassType, description.ClassRelation), OID: o.parent})
 			if err != nil {
@@ -227,6 +228,9 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 			}
 		default:
 			r.markDropped(o)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -167,15 +167,86 @@ func TestAuditFindsAConversionBeforeADetach(t *testing.T) {
 	p.checkMatch()
 }
 
-func TestKnownIssueReassignOwnedHidesAConversionAfterAnUpgrade(t *testing.T) {
+func TestAuditFindsAConversionOfAColumnThatAnEarlierReleaseDescribed(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, rewriteFixture+"; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first; GRANT SELECT (a) ON t TO PUBLIC")
-	p.run("SELECT")
-	p.downgradeColumnStorage()
-	p.execWithoutTriggers(conversionSQL)
-	var err error
-	if p.run("REASSIGN OWNED BY first TO second"); len(p.copyTables()) == 0 {
-		err = errors.New("table t was not copied")
+	p := startPair(t, rewriteFixture+`; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first; GRANT SELECT (a) ON t TO PUBLIC;
+		CREATE TABLE parent (LIKE t INCLUDING ALL) PARTITION BY LIST (id); ALTER TABLE parent ATTACH PARTITION t DEFAULT`)
+	for _, sql := range []string{"REASSIGN OWNED BY first TO second", "ALTER TABLE parent DETACH PARTITION t"} {
+		p.run("SELECT")
+		p.downgradeColumnStorage()
+		p.execWithoutTriggers("ALTER TABLE parent ALTER a TYPE int USING a + 1;" + sql)
+		p.checkCopiedTables("SELECT -- after "+sql, "t")
 	}
-	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied", err)
+
+	// Release d656498 described no storage. Earlier audits have seen the column's row, so a command needs none.
+	p.run("SELECT")
+	pgtest.Exec(t, p.store, "UPDATE slipstream.object SET definition = definition - 'storage' WHERE class = 'column'")
+	p.checkCopiedTables("ALTER TABLE t ALTER a SET STATISTICS 5")
+}
+
+func TestAuditFindsAConversionBeforeAThirdCommand(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture+"; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first")
+	// A step with the prefix "!" fires no event trigger.
+	const conversion, statisticsSQL = "!" + conversionSQL, "ALTER TABLE t ALTER a SET STATISTICS 5"
+	const addMissingSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT; GRANT SELECT (a) ON t TO PUBLIC"
+	for _, testCase := range []struct {
+		setupSQL string
+		steps    []string
+	}{
+		{"SELECT", []string{"BEGIN", statisticsSQL, conversion, statisticsSQL, "COMMIT"}},
+		{"SELECT", []string{"BEGIN", statisticsSQL, conversion, "COMMIT", statisticsSQL}},
+		{"SELECT", []string{"BEGIN", statisticsSQL, conversion, "COMMIT", "BEGIN;" + statisticsSQL + "; ROLLBACK"}},
+		{"SELECT", []string{"BEGIN; SAVEPOINT s", statisticsSQL, "RELEASE s", conversion, "COMMIT"}},
+		{"SELECT", []string{conversion, "!" + statisticsSQL, statisticsSQL}},
+		{addMissingSQL, []string{"!" + conversionSQL + "; ALTER TABLE t ALTER a SET DEFAULT 0; ALTER TABLE t ALTER a DROP DEFAULT"}},
+		{addMissingSQL, []string{"!" + conversionSQL + "; REASSIGN OWNED BY first TO second"}},
+		{addMissingSQL, []string{conversion, "!ALTER TABLE t SET (fillfactor = 80); ALTER TABLE t ALTER a DROP NOT NULL, ALTER a RESET (n_distinct)"}},
+	} {
+		p.checkCopiedTables(testCase.setupSQL)
+		for _, step := range testCase.steps {
+			sql, isUntriggered := strings.CutPrefix(step, "!")
+			choose(isUntriggered, p.execWithoutTriggers, p.exec)(sql)
+		}
+		p.checkCopiedTables("SELECT -- after "+strings.Join(testCase.steps, "; "), "t")
+	}
+}
+
+// The snapshot of such a command lacks the row version that the command replaces.
+func TestCommandOnAnOlderSnapshotFindsAConversion(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture+"; CREATE UNIQUE INDEX ON m (random)")
+	other := *p
+	other.primary = p.primaryServer.Open(t)
+	const statisticsSQL = "ALTER TABLE t ALTER a SET STATISTICS 5"
+	checkCommand := func(sql string, runOther func(), expected ...string) {
+		p.exec("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+		runOther()
+		p.checkCopiedTables(sql+"; COMMIT", expected...)
+	}
+	p.checkCopiedTables("SELECT")
+	checkCommand(statisticsSQL, func() { other.exec("TRUNCATE t; INSERT INTO t VALUES (1, 1);" + statisticsSQL) })
+	p.execWithoutTriggers(conversionSQL)
+	checkCommand(statisticsSQL, func() { other.execWithoutTriggers(statisticsSQL) }, "t")
+	p.execWithoutTriggers(conversionSQL)
+	checkCommand(statisticsSQL, func() { other.execWithoutTriggers(conversionSQL) }, "t")
+	p.checkCopiedTables("ALTER TABLE t DROP a, ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT")
+	checkCommand(statisticsSQL, func() { other.execWithoutTriggers(conversionSQL) }, "t")
+	checkCommand("ALTER MATERIALIZED VIEW m SET (fillfactor = 70)", func() { other.execWithoutTriggers("REFRESH MATERIALIZED VIEW CONCURRENTLY m") }, "m")
+}
+
+// The capture of REASSIGN OWNED changes the column's description, so a replica ignores an audit whose snapshot lacks that capture.
+func TestAuditBesideACaptureOfOwnersFindsAConversion(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture+"; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first; GRANT SELECT (a) ON t TO first")
+	p.run("UPDATE pg_proc SET proconfig = proconfig || '{lock_timeout=0}' WHERE proname = 'audit_catalogs'")
+	p.execWithoutTriggers(conversionSQL + "; REASSIGN OWNED BY first TO second")
+	p.exec("BEGIN; SELECT slipstream.capture_access(true)")
+	audit := p.primaryServer.Open(t).PgConn().Exec(t.Context(), "SELECT slipstream.audit_catalogs()")
+	pgtest.WaitUntil(t, "the audit waits", func() bool {
+		return pgtest.QueryValue[bool](t, p.primary, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	})
+	p.exec("COMMIT")
+	p.must(audit.Close())
+	p.checkCopiedTables("SELECT", "t")
 }

@@ -152,7 +152,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		return nil
 	}
 	if e.Earlier != nil && o.previous != nil {
-		if err := r.checkEarlierVersion(o, e.Earlier); err != nil {
+		if err := r.checkEarlierVersion(o, e.Earlier, e.Definition["storage"]); err != nil {
 			return err
 		}
 	}
@@ -226,6 +226,8 @@ func (r *reconciler) markDropped(o *object) {
 func (r *reconciler) pruneMembers(ctx context.Context, e *description.Entry) error {
 	if table := r.objects[description.ObjectKey{Class: description.ClassRelation, OID: e.OID}]; r.isSeeding || table != nil && table.previous == nil {
 		return nil // No member has been stored.
+	} else if table != nil {
+		r.clearOutdatedIndexes(table)
 	}
 	members, err := e.Definition.Decode()
 	if err != nil {

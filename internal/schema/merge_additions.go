@@ -201,7 +201,7 @@ func (a *additionRun) canJoin(next *description.Payload, stored *catalog) bool {
 }
 
 // columnPropertyFields are the fields of an ordinary column that affect neither its rows nor other objects, so only their last values matter.
-var columnPropertyFields = []string{"default", "defaultOID", "bindings", "notNull", "statisticsTarget", "options", "storage"}
+var columnPropertyFields = []string{"default", "defaultOID", "defaultVersion", "bindings", "notNull", "statisticsTarget", "options", "storage"}
 
 // changesOnlyColumnProperties reports whether e changes only the columnPropertyFields of a column. stored is as for isNewOrUnchanged.
 func (a *additionRun) changesOnlyColumnProperties(e *description.Entry, stored *object) bool {
@@ -211,9 +211,9 @@ func (a *additionRun) changesOnlyColumnProperties(e *description.Entry, stored *
 	column := stored
 	if index, isJoined := a.entryIndexes[e.Key()]; isJoined {
 		column = &object{fields: a.joined.Entries[index].Definition}
-		storage, err := column.decodeStorage()
+		storage, err := decodeStorage(column.fields["storage"])
 		// The run keeps only the first entry's Earlier, so a later one must have no evidence for checkEarlierVersion.
-		mayBeConverted := e.Earlier != nil && (e.Earlier.IsRewrittenSince || e.Earlier.IsConvertedSince(storage, a.joined.XID))
+		mayBeConverted := e.Earlier != nil && (e.Earlier.IsRewrittenSince || e.Earlier.IsConvertedSince(storage))
 		if err != nil || mayBeConverted || a.joined.Entries[index].Mode != description.ModeSet {
 			return false
 		}

@@ -160,7 +160,7 @@ func (a *columnAlteration) formatFromClause() string {
 func (c *object) isColumnAltered() bool {
 	return c.previous == nil || c.Name != c.previous.Name || !c.HasSameType(&c.previous.ColumnDefinition) ||
 		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID ||
-		c.Compression != c.previous.Compression
+		c.Compression != c.previous.Compression || c.DefaultVersion != c.previous.DefaultVersion && c.previous.DefaultVersion != ""
 }
 
 func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {

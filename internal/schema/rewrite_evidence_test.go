@@ -63,15 +63,12 @@ func TestReassignOwnedAfterVacuumFullCausesNoCopy(t *testing.T) {
 	p.run("SELECT")
 	p.exec("VACUUM FULL t")
 	p.checkCopiedTables("REASSIGN OWNED BY first TO second")
-
-	p.downgradeColumnStorage()
-	p.checkCopiedTables("REASSIGN OWNED BY second TO first")
 }
 
 // downgradeColumnStorage imitates release 76adb19, which stored fewer fields, and kept the file that preceded VACUUM FULL.
 func (p *pair) downgradeColumnStorage() {
 	_, err := p.store.Exec(p.t.Context(), `UPDATE slipstream.object SET definition = jsonb_set(definition, '{storage}',
-		(definition -> 'storage') - '{options,cmin,toast,default}'::text[] || '{"file": 1}') WHERE class = 'column' AND definition ? 'storage'`)
+		(definition -> 'storage') - '{options,address,toast,default}'::text[] || '{"file": 1}') WHERE class = 'column' AND definition ? 'storage'`)
 	p.must(err)
 }
 

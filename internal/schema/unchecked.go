@@ -54,8 +54,8 @@ func (o *object) isIncompleteAggregate() bool {
 }
 
 // RequestUncheckedDefinitions has the primary describe again the objects that the store has not compared with its bindings:
-// those that release d656498 created, and those whose schema was renamed during deparsing. The descriptions arrive
-// through the change log, and Apply creates the objects again. It returns when ctx ends.
+// those that release d656498 created, and those whose schema was renamed during deparsing. It also requests outdated indexes.
+// The descriptions arrive through the change log, and Apply creates the objects again. It returns when ctx ends.
 func RequestUncheckedDefinitions(ctx context.Context, connectStore, connectPrimary func(context.Context) (*pgx.Conn, error), logger *slog.Logger) {
 	requester := &descriptionRequester{connectPrimary: connectPrimary, logger: logger, dueTimes: map[description.ObjectKey]time.Time{}}
 	repeatTask(ctx, connectStore, logger, requester.requestDueObjects)
@@ -74,6 +74,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
 		WHERE slipstream.is_unchecked(class, definition)
 		UNION SELECT class, oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL
+		UNION SELECT 'members', oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ? '`+outdatedIndexesField+`'
 		UNION SELECT class, oid, 0 FROM slipstream.object
 		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'
 			OR class = 'extension' AND error <> '' AND NOT definition ?& '{memberSignatures,memberNames}'
@@ -119,6 +120,9 @@ func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []d
 			oids[description.ClassRelation], oids[description.ClassFunction], oids[description.ClassPolicy], oids[description.ClassType], oids[description.ClassExtension])
 		if tables := oids[description.ClassComment]; tables != nil && batchError == nil {
 			_, batchError = primary.Exec(batchCtx, "SELECT slipstream.repeat_constraint_lists($1)", tables)
+		}
+		if tables := oids[description.ClassMembers]; tables != nil && batchError == nil {
+			_, batchError = primary.Exec(batchCtx, "SELECT slipstream.repeat_indexes($1)", tables)
 		}
 		cancel()
 		if serverError, ok := errors.AsType[*pgconn.PgError](batchError); ok && serverError.Code == pgerrcode.UndefinedFunction {

@@ -120,6 +120,8 @@ type ColumnDefinition struct {
 	Generated  string
 	Default    string
 	DefaultOID uint32
+	// DefaultVersion is a hash of the parsed Default, which reveals a direct write. It can be unknown, and then is empty.
+	DefaultVersion string
 	// MissingValue is attmissingval: the value of rows that precede the column, as an array.
 	MissingValue string
 }

@@ -291,7 +291,7 @@ var ErrReseed = errors.New("the replica has to seed again")
 // replaces the evidence of an earlier rewrite without event triggers, which no audit may have seen yet.
 type EarlierVersion struct {
 	ColumnStorage
-	// IsRewrittenSince is set if another transaction has replaced that row and the relation's file while the command waited for its lock.
+	// IsRewrittenSince is set if another transaction has replaced that row since the command's snapshot, and can have rewritten the relation.
 	IsRewrittenSince bool
 }
 

@@ -34,7 +34,7 @@ var describedCatalogs = map[Class][]string{
 	ClassSchema: {"pg_namespace"}, ClassExtension: {"pg_extension"}, ClassCollation: {"pg_collation"}, ClassDictionary: {"pg_ts_dict"},
 	ClassConfiguration: {"pg_ts_config", "pg_ts_config_map"},
 	ClassType:          {"pg_type", "pg_proc", "pg_cast"}, // A range type has constructors and a cast.
-	ClassLabel:         {"pg_enum"}, ClassFunction: {"pg_proc"}, ClassBuiltin: {"pg_proc"}, ClassOperator: {"pg_operator"}, ClassCast: {"pg_cast"},
+	ClassLabel:         {"pg_enum"}, ClassFunction: {"pg_proc", "pg_aggregate"}, ClassBuiltin: {"pg_proc"}, ClassOperator: {"pg_operator"}, ClassCast: {"pg_cast"},
 	ClassRelation: {"pg_class", "pg_rewrite", "pg_inherits", "pg_publication_rel", "pg_constraint"},
 	ClassMembers:  {"pg_rewrite", "pg_inherits", "pg_constraint", RewrittenTables}, // The entry of ClassRewrite precedes the rows.
 	ClassColumn:   {"pg_attribute"}, ClassInheritance: {"pg_inherits"}, ClassPolicy: {"pg_policy"}, ClassReplication: {"pg_publication_rel"},

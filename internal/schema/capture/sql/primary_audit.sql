@@ -18,6 +18,15 @@ BEGIN
        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_extension'::regclass AND refclassid = catalog AND refobjid = object_oid);
 END $$;
 
+-- The text of an ordinary default. It refers to no column, so deparsing needs no lock.
+CREATE OR REPLACE FUNCTION slipstream.deparse_default(table_oid oid, column_number integer) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_object('default', slipstream.deparse_expression(adbin, 0), 'bindings', slipstream.list_bindings('pg_class', adrelid, adnum))
+        FROM pg_attrdef WHERE adrelid = table_oid AND adnum = column_number);
+EXCEPTION WHEN internal_error OR invalid_parameter_value OR invalid_binary_representation THEN -- An object that it uses was dropped since the snapshot.
+    RETURN '{"default": null}';
+END $$;
+
 -- Rows stay recent while an older transaction is open. Earlier audits have described the rows of these writers.
 CREATE OR REPLACE FUNCTION slipstream.list_audited_writers(maximum_age integer) RETURNS SETOF xid LANGUAGE sql STABLE AS $$
     SELECT writer::xid FROM slipstream.capture_state, jsonb_array_elements_text(audited_hashes -> 'xids') writer WHERE age(writer::xid) <= maximum_age
@@ -33,6 +42,7 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
         'isRequired', CASE WHEN oid < 16384 THEN false WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
+        'deparsed', CASE WHEN catalog = 'pg_attrdef'::regclass AND copied IS NOT NULL THEN slipstream.deparse_default(oid, sub::integer) END,
         'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
     FROM (
         SELECT 'schema', tableoid, xmin, oid, 0::bigint, 0::oid, oid, jsonb_build_object('name', nspname),
@@ -54,15 +64,25 @@ BEGIN
                     'notNull', nullif(attnotnull, true), 'generated', attgenerated,
                     'defaultOID', (SELECT oid::bigint FROM pg_attrdef WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))),
                 jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
-                    'storage', slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('file', nullif(file, 0)::bigint,
-                        'isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin) OR slipstream.is_rebuilt_since(attrelid, (SELECT audited_xid::xid FROM slipstream.capture_state)),
-                        'precedesRewrite', slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin)))
+                    'storage', slipstream.describe_column_storage(attrelid, attnum) || slipstream.describe_rewrite(attrelid, xmin)
+                        || jsonb_build_object('file', nullif(file, 0)::bigint))
+                    || CASE WHEN atthasdef THEN '{}' ELSE '{"default": null, "defaultOID": null, "defaultVersion": null}' END::jsonb
             -- Temporary tables can bloat pg_attribute to any size, so this reads it through its index.
             -- REASSIGN OWNED writes the columns that have privileges, so replicas need the present file of those to tell it from a conversion.
             FROM (SELECT oid, xmin, relfilenode FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't') r(relation_oid, relation_xmin, file),
-                LATERAL (SELECT tableoid, xmin, xmax, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0
+                LATERAL (SELECT tableoid, xmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0
                     AND (age(xmin) <= maximum_age OR attacl IS NOT NULL AND age(relation_xmin) <= maximum_age) OFFSET 0) a,
                 LATERAL (SELECT a.xmin UNION ALL SELECT relation_xmin WHERE attacl IS NOT NULL AND relation_xmin <> a.xmin) w(writer)
+        UNION ALL SELECT 'column', tableoid, xmin, adrelid, adnum::bigint, adrelid, (SELECT relnamespace FROM pg_class WHERE oid = adrelid),
+                CASE WHEN is_generated THEN version ELSE '{}' END, CASE WHEN NOT is_generated THEN version END
+            FROM pg_attrdef, jsonb_build_object('defaultOID', oid::bigint, 'defaultVersion', slipstream.hash_default(adbin)) version,
+                LATERAL (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum AND atthasdef OFFSET 0) a(is_generated)
+        UNION ALL SELECT 'comment', tableoid, xmin, objoid, objsubid::bigint, objoid,
+                (SELECT relnamespace FROM pg_class WHERE oid = objoid AND relkind NOT IN ('i', 'I', 't')), '{}'::jsonb, slipstream.describe_comment(description)
+            FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0
+        UNION ALL SELECT 'index', i.tableoid, writer, indexrelid, 0::bigint, indrelid, relnamespace, jsonb_build_object('name', relname), NULL::jsonb
+            FROM pg_index i JOIN pg_class c ON c.oid = indexrelid, LATERAL (SELECT i.xmin UNION ALL SELECT c.xmin WHERE c.xmin <> i.xmin) w(writer)
+            WHERE (indisvalid OR relkind = 'I') AND least(age(i.xmin), age(c.xmin)) <= maximum_age
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
                 (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
                 jsonb_build_object('version', slipstream.hash_bound(inhrelid)), NULL::jsonb
@@ -99,6 +119,9 @@ BEGIN
                         || slipstream.describe_aggregate_version(oid) END,
                 jsonb_build_object('owner', proowner::bigint, 'privileges', slipstream.describe_privileges(proacl))
             FROM pg_proc
+        UNION ALL SELECT 'function', 'pg_proc'::regclass::oid, xmin, aggfnoid::oid, 0::bigint, 0::oid, (SELECT pronamespace FROM pg_proc WHERE oid = aggfnoid),
+                slipstream.describe_aggregate_version(aggfnoid), NULL::jsonb
+            FROM pg_aggregate
         UNION ALL SELECT 'extension', tableoid, xmin, oid, 0::bigint, 0::oid, extnamespace,
                 jsonb_build_object('schema', extnamespace::bigint, 'extensionVersion', extversion), NULL::jsonb
             FROM pg_extension WHERE extname <> 'plpgsql'
@@ -136,6 +159,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         UNION ALL SELECT 'function', oid::bigint FROM pg_proc WHERE pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_')
         UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
         UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT 'index', oid::bigint FROM pg_class WHERE relkind IN ('i', 'I') AND relpersistence <> 't' AND relnamespace <> 99
+        UNION ALL SELECT 'comment', objoid::bigint + (objsubid::bigint << 32) FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0
         UNION ALL SELECT 'label', oid::bigint FROM pg_enum
         UNION ALL SELECT 'policy', oid::bigint FROM pg_policy
         UNION ALL SELECT 'check', oid::bigint FROM pg_constraint WHERE contypid <> 0
@@ -152,6 +177,7 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.audit_catalogs(is_exhaustive boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
+    state_writer xid := (SELECT xmin FROM slipstream.capture_state);
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
     maximum_age integer := age(state.audited_xid::xid);
     snapshot pg_snapshot;
@@ -176,9 +202,9 @@ BEGIN
     INTO hashes, lists
     -- The statistics reveal an object that was created and dropped since the last audit. Temporary objects
     -- move those of pg_class and pg_proc all the time. Labels and replication entries follow their parents.
-    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check}'::text[],
+    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check,index,comment}'::text[],
             '{pg_publication_rel,pg_inherits,NULL,pg_namespace,pg_enum,pg_policy,pg_extension,pg_cast,pg_operator,pg_collation,pg_ts_dict,pg_ts_config,
-                pg_enum,pg_publication_rel,NULL}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
+                pg_enum,pg_publication_rel,NULL,NULL,pg_description}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
         LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),
         LATERAL (SELECT coalesce(keys_hash, 0) + coalesce(pg_stat_get_tuples_deleted(counted_catalog), 0)
             + CASE class WHEN 'relation' THEN pg_stat_get_tuples_deleted('pg_rewrite'::regclass) ELSE 0 END) h(hash);
@@ -190,6 +216,11 @@ BEGIN
     END IF;
     IF hashes = state.audited_hashes AND NOT is_exhaustive AND maximum_age BETWEEN 0 AND 10000000 THEN
         PERFORM slipstream.defer_mismatched_tables();
+        RETURN;
+    END IF;
+    -- Replicas would ignore the rows whose descriptions another capture has changed since the snapshot.
+    IF (SELECT xmin FROM slipstream.capture_state FOR UPDATE) <> state_writer THEN
+        PERFORM slipstream.audit_catalogs(is_exhaustive);
         RETURN;
     END IF;
     UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes,

@@ -160,6 +160,7 @@ BEGIN
         'compression', attcompression, 'generated', attgenerated, 'defaultOID', d.oid::bigint,
         'default', slipstream.deparse_expression(d.adbin, -- See describe_unreported_relation.
             CASE WHEN attgenerated = '' AND current_setting('slipstream.is_deparsing_unlocked', true) = 'on' THEN 0 ELSE attrelid END),
+        'defaultVersion', slipstream.hash_default(d.adbin),
         -- A store copies the table if this is no valid array.
         'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_type(atttypid, '{xml,xml[],jsonpath,jsonpath[]}') THEN 'inexact'
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
@@ -248,9 +249,12 @@ BEGIN
     FROM pg_statistic_ext s WHERE stxrelid = ANY (oids);
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.describe_comment(content text) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('text', CASE WHEN slipstream.is_oversized(content, NULL) THEN 'This comment is not replicated: it exceeds 32 MiB.' ELSE content END)
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
-    SELECT slipstream.make_entry('set', 'comment', objoid, objsubid, objoid, jsonb_build_object('text',
-        CASE WHEN slipstream.is_oversized(description, NULL) THEN 'This comment is not replicated: it exceeds 32 MiB.' ELSE description END))
+    SELECT slipstream.make_entry('set', 'comment', objoid, objsubid, objoid, slipstream.describe_comment(description))
     FROM pg_description WHERE objoid = ANY (oids) AND classoid = 'pg_class'::regclass AND NOT (/* is identity marker */)
       AND (only_attnum IS NULL OR objsubid = only_attnum AND slipstream.is_own(xmin))
 $$;

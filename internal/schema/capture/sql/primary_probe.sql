@@ -73,10 +73,14 @@ DECLARE
     temporary_schemas oid[] := ARRAY(SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'));
 BEGIN
     RETURN concat_ws(' ', slipstream.probe_relation_rows(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
+        WITH temporary_table AS (SELECT oid FROM pg_class WHERE relpersistence = 't')
         SELECT ctid, xmin FROM pg_proc WHERE pronamespace <> ALL (temporary_schemas)
         UNION ALL SELECT ctid, xmin FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT ctid, xmin FROM pg_constraint WHERE contypid >= 16384
         UNION ALL SELECT ctid, xmin FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT ctid, xmin FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT ctid, xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0 AND objoid NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_aggregate WHERE aggfnoid >= 16384
         UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_rewrite UNION ALL SELECT ctid, xmin FROM pg_inherits
         UNION ALL SELECT ctid, xmin FROM pg_policy UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum
         UNION ALL SELECT ctid, xmin FROM pg_extension UNION ALL SELECT ctid, xmin FROM pg_cast UNION ALL SELECT ctid, xmin FROM pg_ts_dict

@@ -15,6 +15,12 @@ LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
         FROM unnest(slipstream.filter_relations(relations, 'S')) oid));
 $$;
 
+-- Emits all indexes of tables again, at the request of a replica (audit_indexes.go). It locks as repeat_descriptions does.
+CREATE OR REPLACE FUNCTION slipstream.repeat_indexes(tables oid[]) RETURNS void LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
+    SELECT slipstream.lock_for_deparsing(slipstream.filter_relations(tables, 'rpm'));
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(tables, 'rpm'))));
+$$;
+
 -- Emits what release d656498 did not describe: the constraints of domains, and the members and policies of extensions.
 CREATE OR REPLACE FUNCTION slipstream.complete_descriptions(domains oid[], extensions oid[]) RETURNS void
 LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$

@@ -23,40 +23,37 @@ CREATE OR REPLACE FUNCTION slipstream.hash_bound(partition_oid oid) RETURNS text
     SELECT slipstream.hash_text(relpartbound) FROM pg_class WHERE oid = partition_oid
 $$;
 
--- See columnStorage in audit.go.
-CREATE OR REPLACE FUNCTION slipstream.describe_storage(table_oid oid, row_xmin xid, has_missing boolean, inheritance_count integer, acl aclitem[])
-RETURNS jsonb LANGUAGE sql STABLE AS $$
-    SELECT jsonb_build_object('xmin', row_xmin::text::bigint, 'file', pg_relation_filenode(table_oid)::bigint,
-        'otherFields', concat_ws(' ', has_missing, inheritance_count, hash_array(acl)))
+CREATE OR REPLACE FUNCTION slipstream.hash_default(tree pg_node_tree) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT hashtextextended(tree::text COLLATE "C", 0)::text
 $$;
 
--- Above READ COMMITTED, the snapshot of add_earlier_version can see two versions of a row.
+-- See description.ColumnStorage. Above READ COMMITTED, the snapshot of add_earlier_version can see two versions of a row.
 CREATE OR REPLACE FUNCTION slipstream.describe_column_storage(table_oid oid, column_number integer) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object(
+    RETURN (SELECT jsonb_build_object('xmin', xmin::text::bigint, 'address', ctid::text, 'file', pg_relation_filenode(attrelid)::bigint,
+            'otherFields', concat_ws(' ', atthasmissing, attinhcount, hash_array(attacl)),
             'options', hashtext(concat_ws(' ', attstattarget, attstorage, attcompression, attoptions, attnotnull, atthasdef, attidentity) COLLATE "C"),
-            'cmin', CASE xmax WHEN '0' THEN cmin::text::bigint END, 'toast', (SELECT max(reltoastrelid::bigint) FROM pg_class WHERE oid = attrelid),
+            'toast', (SELECT max(reltoastrelid::bigint) FROM pg_class WHERE oid = attrelid),
             'default', (SELECT max(oid::bigint) FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum))
         FROM pg_attribute WHERE attrelid = table_oid AND attnum = column_number ORDER BY slipstream.is_own(xmin) DESC LIMIT 1);
 END $$;
 
--- See IsRebuilt in audit.go.
-CREATE OR REPLACE FUNCTION slipstream.is_rebuilt_since(table_oid oid, writer xid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The fields IsRebuilt and PrecedesRewrite of description.ColumnStorage. If no audit has seen a conversion, then no audit has seen
+-- a later writer of its rows either. As the first command of a transaction, VACUUM FULL or CLUSTER writes the table's row with a fixed
+-- command ID, and the first index's with the next. A conversion needs more commands. An update overwrites a row's command ID.
+CREATE OR REPLACE FUNCTION slipstream.describe_rewrite(table_oid oid, column_xmin xid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    maximum_age integer := (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state);
 BEGIN
-    RETURN (SELECT bool_or(xmin = writer AND oid <> table_oid) OR bool_and(age(xmin) <= age(writer))
-        FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)));
-END $$;
-
--- See PrecedesRewrite in audit.go. An update overwrites a row's cmin. Without the column's, this compares with the command ID with which
--- VACUUM FULL writes the table's row, 1 before the first index's. A conversion needs more commands. Without any cmin, it assumes a conversion.
-CREATE OR REPLACE FUNCTION slipstream.precedes_rewrite(table_oid oid, column_xmin xid, column_xmax xid, column_cmin cid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT CASE WHEN count(*) > 0 THEN (min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmax = '0')
-            > CASE WHEN column_xmax = '0' THEN column_cmin::text::bigint
-                WHEN EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND reltoastrelid <> 0) THEN 6 ELSE 2 END) IS NOT FALSE
+    IF age(column_xmin) > maximum_age THEN
+        RETURN '{"isRebuilt": false}';
+    END IF;
+    RETURN (SELECT jsonb_build_object('isRebuilt', bool_and(age(xmin) <= maximum_age), 'precedesRewrite', CASE
+            WHEN bool_or(xmin = column_xmin) THEN min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmin = column_xmin AND xmax = '0')
+                IS DISTINCT FROM CASE WHEN bool_or(oid = table_oid AND reltoastrelid <> 0) THEN 6 ELSE 2 END
             -- The WAL source reports each conversion itself.
-            WHEN NOT EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput' AND database = current_database()) THEN false END
-        FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)) AND xmin = column_xmin);
+            WHEN NOT EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput' AND database = current_database()) THEN false END)
+        FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)));
 END $$;
 
 -- The audit's entries for the columns whose missing value a VACUUM FULL or CLUSTER of a named table may have cleared since the previous audit.
@@ -73,10 +70,10 @@ BEGIN
             THEN NOT slipstream.is_own(xmin) AND xmin NOT IN (SELECT slipstream.list_audited_writers(maximum_age)) END OFFSET 0) c(table_oid, writer),
         LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0
             AND CASE WHEN xmin = writer AND NOT (atthasmissing OR atthasdef OR attisdropped) AND slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}'
-                THEN slipstream.is_rebuilt_since(attrelid, xmin) AND NOT slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin) END OFFSET 0) a;
+                THEN slipstream.describe_rewrite(attrelid, xmin) = '{"isRebuilt": true, "precedesRewrite": false}' END OFFSET 0) a;
 END $$;
 
--- Sends those entries at ddl_command_start, because the command overwrites the command IDs that precedes_rewrite needs.
+-- Sends those entries at ddl_command_start, because the command overwrites the command IDs that describe_rewrite needs.
 CREATE OR REPLACE FUNCTION slipstream.audit_rewritten_tables(names name[], schema_names name[]) RETURNS void
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET lock_timeout = '700ms' AS $$
 BEGIN
@@ -87,7 +84,7 @@ EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not audit the tables of a command: %', sqlerrm;
 END $$;
 
--- Adds an earlierVersion (hiddenrewrite.go) to an entry. The caller's snapshot is that of the start of the command.
+-- Adds a description.EarlierVersion to an entry. The caller's snapshot is that of the start of the command.
 CREATE OR REPLACE FUNCTION slipstream.add_earlier_version(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     table_oid oid := entry ->> 'oid';
@@ -95,8 +92,7 @@ DECLARE
     row_xmax xid;
 BEGIN
     IF entry ->> 'class' = 'column' THEN
-        SELECT slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin),
-            'precedesRewrite', slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin)), xmax
+        SELECT slipstream.describe_column_storage(attrelid, attnum) || slipstream.describe_rewrite(attrelid, xmin), xmax
         INTO earlier, row_xmax FROM pg_attribute WHERE attrelid = table_oid AND attnum = (entry -> 'sub')::integer ORDER BY slipstream.is_own(xmin) DESC;
     ELSIF entry ->> 'class' = 'relation' THEN
         SELECT jsonb_build_object('xmin', xmin::text::bigint), xmax INTO earlier, row_xmax
@@ -106,8 +102,7 @@ BEGIN
         RETURN entry;
     ELSIF slipstream.get_xid_status(nullif(row_xmax, '0')) IS DISTINCT FROM 'committed' THEN
         RETURN entry || jsonb_build_object('earlier', earlier);
-    ELSIF starts_with(earlier ->> 'otherFields', 't') -- VACUUM FULL replaces the row of a column with a missing value.
-            OR coalesce(pg_relation_filenode(table_oid), 0) IN (SELECT relfilenode FROM pg_class WHERE oid = table_oid) THEN
+    ELSIF earlier -> 'isRebuilt' = 'false' AND pg_relation_filenode(table_oid) IN (SELECT relfilenode FROM pg_class WHERE oid = table_oid) THEN
         RETURN entry;
     END IF;
     RETURN entry || jsonb_build_object('earlier', earlier || '{"isRewrittenSince": true}');
