@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -43,18 +44,42 @@ func FindPeerUID(conn net.Conn) (uint32, error) {
 	if !isPeerTCP || !isOwnTCP {
 		return 0, fmt.Errorf("the connection's network is %s, expected tcp", conn.LocalAddr().Network())
 	}
-	request := newSocketRequest(peer.AddrPort(), own.AddrPort())
+	uid, err := querySocketOwner(peer.AddrPort(), own.AddrPort())
+	if err != nil { // A kernel or a sandbox can lack sock_diag.
+		return scanSocketOwners(peer.AddrPort(), own.AddrPort())
+	}
+	return uid, nil
+}
+
+// querySocketOwner takes constant time.
+func querySocketOwner(source, destination netip.AddrPort) (uint32, error) {
+	request := newSocketRequest(source, destination)
 	reply, err := querySocket(request)
-	switch {
-	case errors.Is(err, unix.ENOENT):
-		return 0, errPeerNotFound
-	case err != nil:
-		return 0, fmt.Errorf("query the socket %s with sock_diag: %w", peer, err)
-	// A closed socket has no inode, and reports user 0. Without a connection, the kernel returns a listener on the peer's port.
-	case reply.Inode == 0 || reply.ID.DestinationPort != request.ID.DestinationPort:
+	// A closed socket has no inode, and reports user 0. Without a connection, the kernel returns a listener on the source's port.
+	if err == nil && (reply.Inode == 0 || reply.ID.DestinationPort != request.ID.DestinationPort) {
 		return 0, errPeerNotFound
 	}
-	return reply.UID, nil
+	return reply.UID, err
+}
+
+// scanSocketOwners reads the list of all TCP sockets.
+func scanSocketOwners(source, destination netip.AddrPort) (uint32, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	sockets, err := files.NetTCP()
+	if err != nil {
+		return 0, err
+	}
+	ipv6Sockets, _ := files.NetTCP6() // The file is missing without IPv6.
+	for _, socket := range append(sockets, ipv6Sockets...) {
+		if socket.Inode != 0 && socket.LocalPort == uint64(source.Port()) && socket.RemPort == uint64(destination.Port()) &&
+			socket.LocalAddr.Equal(source.Addr().AsSlice()) && socket.RemAddr.Equal(destination.Addr().AsSlice()) {
+			return uint32(socket.UID), nil
+		}
+	}
+	return 0, errPeerNotFound
 }
 
 func newSocketRequest(source, destination netip.AddrPort) socketRequest {

@@ -29,6 +29,14 @@ func TestFindPeerUID(t *testing.T) {
 			if uid, err := FindPeerUID(accepted); err != nil || int(uid) != os.Geteuid() {
 				t.Errorf("got user %d and error %v, expected user %d", uid, err, os.Geteuid())
 			}
+			peer, own := accepted.RemoteAddr().(*net.TCPAddr).AddrPort(), accepted.LocalAddr().(*net.TCPAddr).AddrPort()
+			uid, err := scanSocketOwners(peer, own)
+			for attempt := 0; err != nil && attempt < 10; attempt++ { // The list can skip a socket while others close.
+				uid, err = scanSocketOwners(peer, own)
+			}
+			if err != nil || int(uid) != os.Geteuid() {
+				t.Errorf("the scan found user %d and error %v, expected user %d", uid, err, os.Geteuid())
+			}
 			client.Close()
 			if uid, err := FindPeerUID(accepted); !errors.Is(err, errPeerNotFound) {
 				t.Errorf("after the client's close, got user %d and error %v, expected errPeerNotFound", uid, err)

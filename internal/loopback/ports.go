@@ -1,4 +1,4 @@
-// Package loopback reserves TCP ports for local clusters and tests.
+// Package loopback reserves TCP ports for local clusters and tests, and finds the account of a local client.
 package loopback
 
 import (

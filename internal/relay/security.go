@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/loopback"
 	"slipstream/internal/textfile"
 )
 
@@ -66,6 +68,27 @@ func (s Security) Listen(address string, logger *slog.Logger) (net.Listener, *te
 	}
 	return listener, token, nil
 }
+
+// AuthenticateClient checks a connection that the result of Listen has accepted. A relay without a token is on loopback,
+// and admits only the accounts that could read its log anyway: its own and root.
+func AuthenticateClient(socket net.Conn, token, clientToken string) error {
+	if token != "" {
+		if !admin.AreTokensEqual(token, clientToken) {
+			return errors.New("the relay token is missing or wrong")
+		}
+		return nil
+	}
+	const remedy = "give the relay and its clients a token file"
+	clientUID, err := loopback.FindPeerUID(socket)
+	if err != nil {
+		return fmt.Errorf("the relay has no token, and cannot find the client's account (%s): %w", remedy, err)
+	} else if !isTrustedAccount(int(clientUID), os.Geteuid()) {
+		return fmt.Errorf("a relay without a token admits only its own account and root, but the client has user ID %d: %s", clientUID, remedy)
+	}
+	return nil
+}
+
+func isTrustedAccount(clientUID, relayUID int) bool { return clientUID == relayUID || clientUID == 0 }
 
 // loadClientCredentials returns the token for address and its TLS configuration, which is nil for plain TCP.
 func (s Security) loadClientCredentials(address string) (string, *tls.Config, error) {

@@ -1,22 +1,35 @@
 package schema
 
 import (
-	"encoding/json"
+	"bytes"
 
 	"slipstream/internal/schema/description"
 )
 
-// keepLostHostRules removes the field hostRules from an entry if the primary has lost its record of rules that it still applies.
-// A store without earlier rules receives the field, whose failure refuses logins. See capture/sql/primary_configuration.sql.
-func (r *reconciler) keepLostHostRules(entries []description.Entry) {
-	for index := range entries {
-		e := &entries[index]
-		if e.Class != description.ClassDatabase {
+// keepLoadedHostRules removes the field hostRules from the database's entries, unless the primary has loaded those rules or the store
+// has none. PostgreSQL shows only what pg_hba.conf contains, and each capture has that (describe_secrets in capture/sql/primary_access.sql).
+func (r *reconciler) keepLoadedHostRules(entries []description.Entry) error {
+	const rulesField, loadTimeField = "hostRules", "hostRulesLoadTime"
+	for _, e := range entries {
+		database := r.objects[e.Key()]
+		if e.Class != description.ClassDatabase || e.Definition[rulesField] == nil || database == nil || database.fields[rulesField] == nil {
 			continue
 		}
-		var rules struct{ IsLost bool }
-		if stored := r.objects[e.Key()]; stored != nil && stored.fields["hostRules"] != nil && json.Unmarshal(e.Definition["hostRules"], &rules) == nil && rules.IsLost {
-			delete(e.Definition, "hostRules")
+		var stored, received struct {
+			Failure string
+			// IsRejected is set if the primary cannot load the file. A payload of release bbbd2b3 has IsLost instead, and no load time.
+			IsRejected, IsLost bool
+		}
+		if err := description.DecodeJSON(database.fields[rulesField], &stored); err != nil {
+			return err
+		} else if err := description.DecodeJSON(e.Definition[rulesField], &received); err != nil {
+			return err
+		}
+		loadTime := e.Definition[loadTimeField]
+		isReloaded := loadTime == nil || !bytes.Equal(loadTime, database.fields[loadTimeField])
+		if stored.Failure == "" && (!isReloaded || received.IsRejected || received.IsLost) {
+			delete(e.Definition, rulesField)
 		}
 	}
+	return nil
 }

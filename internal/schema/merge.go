@@ -21,7 +21,9 @@ func (r *reconciler) merge(ctx context.Context, entries []description.Entry) err
 	if err := r.loadDescribed(ctx, entries); err != nil {
 		return err
 	}
-	r.keepLostHostRules(entries)
+	if err := r.keepLoadedHostRules(entries); err != nil {
+		return err
+	}
 	if err := r.decodeEntries(entries); err != nil {
 		return err
 	}

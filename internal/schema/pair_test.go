@@ -352,7 +352,7 @@ func (p *pair) checkMatch() {
 	p.t.Helper()
 	p.checkSameResult(schemaSummarySQL)
 	for _, name := range p.queryLines(p.primary, `SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v')
-			AND relnamespace <> 'slipstream'::regnamespace AND relname <> 'slipstream_host_rules' AND relpersistence <> 't'`) {
+			AND relnamespace <> 'slipstream'::regnamespace AND relpersistence <> 't'`) {
 		p.checkSameResult("SELECT ROW(whole_row.*)::text FROM " + name + " whole_row")
 	}
 }

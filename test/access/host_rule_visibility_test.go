@@ -53,14 +53,11 @@ func TestHostRulesAreHiddenFromReadingRoles(t *testing.T) {
 			c.checkReplica(formatLogin(role), sql, denied)
 		}
 	}
-	if relations := c.listRevealingRelations(c.PrimaryDSN+formatLogin("analyst"), ruleUser); relations != nil {
-		t.Errorf("on the primary, analyst reads the rules in %s", relations)
+	for _, role := range []string{"analyst", "backup"} {
+		if relations := c.listRevealingRelations(c.PrimaryDSN+formatLogin(role), ruleUser); relations != nil {
+			t.Errorf("on the primary, %s reads the rules in %s", role, relations)
+		}
 	}
-	var leak error
-	if relations := c.listRevealingRelations(c.PrimaryDSN+formatLogin("backup"), ruleUser); relations != nil {
-		leak = fmt.Errorf("backup reads the rules in %s", relations)
-	}
-	testsupport.ExpectKnownIssue(t, "A backup role can read the primary's pg_hba.conf rules", `in \[information_schema\.slipstream_host_rules\]`, leak)
 
 	c.exec("ALTER ROLE backup SET app.token = 'hidden_value'", "REVOKE SELECT ON pg_roles, pg_user, pg_db_role_setting FROM PUBLIC")
 	c.checkReplica(formatLogin("analyst"), "SELECT rolconfig FROM pg_roles WHERE rolname = 'backup'", "{app.token=hidden_value}")

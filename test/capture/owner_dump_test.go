@@ -23,8 +23,9 @@ func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
 	secretPattern := regexp.MustCompile(`"lineNumber": \d|SCRAM-SHA-256\$`)
 	for _, sql := range []string{
 		"SELECT",
-		"UPDATE slipstream.server_configuration SET host_rules = slipstream.read_host_rules(NULL); DROP TABLE information_schema.slipstream_host_rules", // An earlier release.
-		"TRUNCATE information_schema.slipstream_host_rules",
+		// Release bbbd2b3 stored the rules in one of these tables.
+		`UPDATE slipstream.server_configuration SET host_rules = slipstream.read_host_rules();
+			CREATE UNLOGGED TABLE information_schema.slipstream_host_rules AS SELECT slipstream.read_host_rules() AS host_rules`,
 		`ALTER EVENT TRIGGER "0_slipstream_sql_drop" DISABLE`,
 		"DROP TABLE slipstream.watermark",
 	} {
@@ -37,18 +38,17 @@ func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
 		if secret := secretPattern.Find(output); secret != nil {
 			t.Errorf("after %s, the dump contains %s", sql, secret)
 		}
-		if !pgtest.QueryValue[bool](t, conn, "SELECT slipstream.describe_configuration() -> 'hostRules' = slipstream.read_host_rules(NULL)") {
-			t.Errorf("after %s, the description lacks the rules of pg_hba.conf", sql)
+		if pgtest.QueryValue[bool](t, conn, "SELECT to_regclass('information_schema.slipstream_host_rules') IS NOT NULL") {
+			t.Errorf("after %s, set-up has left the table of host rules", sql)
 		}
 	}
 
 	owner, err := pgx.Connect(t.Context(), ownerDSN)
 	testsupport.RequireNoError(t, err)
 	defer primary.Close(owner)
-	pgtest.Exec(t, conn, "GRANT SELECT ON information_schema.slipstream_host_rules TO shop") // As pg_read_all_data has.
-	if pgtest.QueryValue[bool](t, owner, `SELECT EXISTS (TABLE information_schema.slipstream_host_rules)
-		OR EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace AND has_function_privilege(oid, 'EXECUTE'))`) {
-		t.Error("the owner can read the rules of pg_hba.conf or execute a function of Slipstream")
+	if pgtest.QueryValue[bool](t, owner, `SELECT EXISTS (
+		SELECT FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace AND has_function_privilege(oid, 'EXECUTE'))`) {
+		t.Error("the owner can execute a function of Slipstream")
 	}
 	pgtest.Exec(t, conn, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO PUBLIC") // As during a restore.
 	for _, sql := range []string{"SELECT slipstream.describe_secrets()", "SELECT slipstream.describe_configuration()", "DELETE FROM slipstream.heartbeat"} {

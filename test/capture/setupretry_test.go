@@ -63,13 +63,13 @@ func TestSetupIsRepeatedAfterAnyError(t *testing.T) {
 	testsupport.RequireNoError(t, c.Relays[0].Stop())
 	const writerSQL = "SELECT xmin::text FROM slipstream.installation"
 	initialWriter := pgtest.QueryValue[string](t, conn, writerSQL)
-	pgtest.Exec(t, conn, "ALTER TABLE information_schema.slipstream_host_rules RENAME host_rules TO renamed")
+	pgtest.Exec(t, conn, "CREATE VIEW information_schema.slipstream_host_rules AS SELECT") // Set-up drops a table with this name.
 	testsupport.RequireNoError(t, c.Relays[0].Start())
 	pgtest.WaitUntil(t, "the set-up has failed", func() bool {
 		log, _ := os.ReadFile(c.Relays[0].LogPath())
 		return strings.Contains(string(log), "cannot check or set up")
 	})
-	pgtest.Exec(t, conn, "ALTER TABLE information_schema.slipstream_host_rules RENAME renamed TO host_rules")
+	pgtest.Exec(t, conn, "DROP VIEW information_schema.slipstream_host_rules")
 	pgtest.WaitUntil(t, "the relay has repeated the set-up", func() bool { return pgtest.QueryValue[string](t, conn, writerSQL) != initialWriter })
 	c.AwaitReady(t)
 }

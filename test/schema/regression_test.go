@@ -137,7 +137,7 @@ func compareRelations(t *testing.T, c *clustertest.Cluster, outcomes map[string]
 	pgtest.Exec(t, replica, "SET slipstream.max_staleness = 'off'; SET slipstream.wait_timeout = '1min'")
 	rows, _ := primary.Query(t.Context(), `
 		SELECT CASE relkind WHEN 'v' THEN 'view' ELSE 'table' END, c.oid::regclass::text FROM pg_class c
-		WHERE c.oid >= 16384 AND relpersistence <> 't' AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'slipstream') AND relname <> 'slipstream_host_rules'
+		WHERE c.oid >= 16384 AND relpersistence <> 't' AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'slipstream')
 		  AND (relkind = 'r' OR relkind = 'v' AND NOT `+naturallyDifferentViews+")") // CollectRows returns the error.
 	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Kind, Name string }])
 	if err != nil {

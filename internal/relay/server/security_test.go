@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,6 +61,32 @@ func TestOnlyAClientWithTLSAndTheTokenIsServed(t *testing.T) {
 		config.Security = test.security
 		if _, err := config.SendRequest(testsupport.NewContext(t), relayNode.address, wire.Hello{Purpose: wire.PurposeHold}); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("security %+v gives %v, expected %q", test.security, err, test.expected)
+		}
+	}
+}
+
+func TestAnotherAccountNeedsTheToken(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create a socket of another account")
+	}
+	const otherUID = 65534
+	for _, security := range []relay.Security{{}, {TokenFile: writeTemporaryFile(t, []byte(rand.Text()))}} {
+		relayNode := startRelay(t, newFakePrimary(1), Config{Security: security})
+		socket, err := net.Dial("tcp", relayNode.node.server.listener.Addr().String())
+		testsupport.RequireNoError(t, err)
+		defer socket.Close()
+		descriptor, err := socket.(*net.TCPConn).SyscallConn()
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, descriptor.Control(func(number uintptr) { err = syscall.Fchown(int(number), otherUID, otherUID) }))
+		testsupport.RequireNoError(t, err)
+		token, _ := os.ReadFile(security.TokenFile)
+		conn := wire.NewConn(socket)
+		testsupport.RequireNoError(t, conn.WriteHello(&wire.Hello{Purpose: wire.PurposeHold, Token: string(token)}))
+		if _, err := conn.ReadReply(); len(token) > 0 {
+			testsupport.RequireNoError(t, err)
+		} else if !strings.Contains(fmt.Sprint(err), "user ID 65534") {
+			t.Errorf("without a token the reply is %v, expected a refusal that names the client's account", err)
 		}
 	}
 }

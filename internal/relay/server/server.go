@@ -79,8 +79,8 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 
 	conn := wire.NewConn(transport)
 	hello, err := conn.ReadHello()
-	if token := s.token.Load(); err == nil && token != "" && !admin.AreTokensEqual(token, hello.Token) {
-		err = errors.New("the relay token is missing or wrong")
+	if err == nil {
+		err = relay.AuthenticateClient(socket, s.token.Load(), hello.Token)
 	}
 	if err != nil {
 		if errors.Is(err, wire.ErrProtocol) || hello.Purpose != "" {
@@ -154,7 +154,6 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: fmt.Sprintf("unknown purpose %q", client.hello.Purpose)}
 	}
 	status := client.feed.log.GetStatus()
-	reply.AcceptsDeferrable = true
 	reply.IsSourceWAL = client.feed.marksRoleChanges || s.upstream != nil && s.upstream.isSourceWAL.Load()
 	reply.CompleteFrom, reply.Position = status.Start.Position, status.Published.Position
 	return reply, nil

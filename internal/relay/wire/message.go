@@ -91,8 +91,6 @@ type Reply struct {
 	Bookmark  changelog.Bookmark `json:"bookmark"`
 	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
 	Peers []string `json:"peers,omitempty"`
-	// AcceptsDeferrable is always set. Without it, a client of release d656498 makes every heartbeat request urgent.
-	AcceptsDeferrable bool `json:"accepts_deferrable,omitempty"`
 	// MarksRoleChanges is set if the relay's own source marks the commits that change roles. Otherwise only a heartbeat proves that those have arrived.
 	MarksRoleChanges bool `json:"marks_role_changes,omitempty"`
 	// IsSourceWAL is set if the WAL decoder feeds the relay, directly or through the relays that it follows.

@@ -38,7 +38,8 @@ var primaryScripts = []string{
 	"primary_constraints", "primary_managed",
 	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
 	"primary_unreported", "primary_identity", "primary_trigger",
-	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe", "primary_activate",
+	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe",
+	"primary_upgrade", "primary_activate",
 }
 
 // InstallSQL returns the idempotent script that creates or repairs the schema slipstream, the publication and the

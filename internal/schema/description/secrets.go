@@ -17,13 +17,13 @@ func LacksSecrets(payload []byte) bool {
 	return bytes.Contains(payload, []byte(`"class": "`+ClassDatabase+`"`)) && !bytes.Contains(payload, []byte(`"password": `))
 }
 
-// AddSecrets returns payload with the primary's present password verifiers. They are not written
+// AddSecrets returns payload with the primary's present password verifiers and rules of pg_hba.conf. They are not written
 // to slipstream.schema_change, whose rows every logical slot of the database can decode.
 func AddSecrets(ctx context.Context, primary *pgx.Conn, payload []byte) ([]byte, error) {
 	secrets, err := pgclient.QueryValue[[]byte](ctx, primary, `
 		SELECT pg_catalog.convert_to(pg_catalog.string_agg(',' || e::text, ''), pg_catalog.getdatabaseencoding()) FROM slipstream.describe_secrets() e`)
 	if err != nil {
-		return nil, fmt.Errorf("read the password verifiers: %w", err)
+		return nil, fmt.Errorf("read the password verifiers and pg_hba.conf: %w", err)
 	}
 	var parts Fields
 	if err := DecodeJSON(payload, &parts); err != nil {

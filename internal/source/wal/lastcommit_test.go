@@ -28,11 +28,16 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 	f.logical.stop()
 	f.decoder = newFollower(t, f.newSource())
 	const insertSQL = "INSERT INTO item DEFAULT VALUES"
+	insertWithOrigin := func(timeSQL string) []string {
+		return []string{"SELECT pg_replication_origin_session_setup('upstream')",
+			"SELECT pg_replication_origin_xact_setup('1/1', " + timeSQL + ");" + insertSQL, "SELECT pg_replication_origin_session_reset()"}
+	}
 	for _, statements := range [][]string{
 		{insertSQL},
 		{"INSERT INTO item SELECT FROM generate_series(1, 20000)"},
 		{"BEGIN", insertSQL, "PREPARE TRANSACTION 'last'", "COMMIT PREPARED 'last'"},
-		{"SELECT pg_replication_origin_session_setup('upstream')", "SELECT pg_replication_origin_xact_setup('1/1', '2020-01-01');" + insertSQL, "SELECT pg_replication_origin_session_reset()"},
+		// An origin chooses the time. PostgreSQL counts it from 2000, so it can be negative or zero.
+		insertWithOrigin("'2020-01-01'"), insertWithOrigin("'epoch'"), insertWithOrigin("'2000-01-01 00:00 UTC'"), insertWithOrigin("'-infinity'"),
 	} {
 		for _, followed := range []*follower{f.logical, f.decoder} {
 			f.beginAfter(followed, changelog.Commit{})
@@ -58,7 +63,7 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 	}
 	f.beginAfter(f.logical, changelog.Commit{})
 	f.decoder.begin()
-	f.expectChanges(2 * 20003)
+	f.expectChanges(2 * 20006)
 }
 
 func waitUntilEndOrCommit(followed *follower, after change.Position) {

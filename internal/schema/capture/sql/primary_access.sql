@@ -73,6 +73,9 @@ BEGIN
             jsonb_build_object('password', CASE WHEN octet_length(rolpassword) <= 8192 THEN rolpassword END))
         FROM pg_authid WHERE rolname !~ '^pg_' ORDER BY oid;
     END IF;
+    -- The file can have an edit that the server has not loaded, so a replica takes the rules once for each load time (access_host_rules.go).
+    RETURN NEXT slipstream.make_entry('patch', 'database', 0::oid, 0, 0::oid, jsonb_build_object(
+        'hostRulesLoadTime', (SELECT extract(epoch FROM loaded_at)::text FROM slipstream.server_configuration), 'hostRules', slipstream.read_host_rules()));
 END $$;
 
 -- capture_access that also sends what has not changed.

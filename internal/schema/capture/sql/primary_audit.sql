@@ -9,7 +9,7 @@ BEGIN
     END IF;
 END $$;
 
-DROP FUNCTION IF EXISTS slipstream.describe_labels(), slipstream.describe_bare_table(oid), slipstream.audit_catalogs();
+DROP FUNCTION IF EXISTS slipstream.describe_bare_table(oid), slipstream.audit_catalogs();
 
 -- Whether an object is described on its own, and not as a part or a prerequisite of another.
 CREATE OR REPLACE FUNCTION slipstream.is_independent(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$

@@ -6,54 +6,8 @@ CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
     started_at timestamptz NOT NULL,
     loaded_at timestamptz NOT NULL,
     settings jsonb NOT NULL, -- values by lower-case name; null if a value cannot be determined
-    host_rules jsonb NOT NULL -- the result of store_host_rules
+    host_rules jsonb NOT NULL -- always empty; dropping it would wait for pg_dump
 );
-
--- The database's owner can read Slipstream's tables, because pg_dump fails otherwise. So the rules of pg_hba.conf are in a schema that
--- pg_dump omits, which needs a superuser. Row security overrides pg_read_all_data. A logged table would join each publication FOR ALL TABLES,
--- whose subscribers lack it.
-DO $$
-BEGIN
-    IF current_setting('is_superuser')::boolean AND to_regnamespace('information_schema') IS NOT NULL
-            AND to_regclass('information_schema.slipstream_host_rules') IS NULL THEN
-        CREATE UNLOGGED TABLE information_schema.slipstream_host_rules (host_rules jsonb NOT NULL);
-        ALTER TABLE information_schema.slipstream_host_rules ENABLE ROW LEVEL SECURITY;
-    END IF;
-    -- Default privileges can include TRIGGER, and a trigger would run as this role.
-    EXECUTE (SELECT concat(string_agg(DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE;', oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''))
-        FROM pg_class, aclexplode(nullif(relacl, '{}'))
-        WHERE relname = 'slipstream_host_rules' AND relnamespace = to_regnamespace('information_schema') AND pg_has_role(relowner, 'USAGE') AND grantee <> relowner);
-END $$;
-
-CREATE OR REPLACE FUNCTION slipstream.has_host_rules_table() RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT EXISTS (SELECT FROM pg_class JOIN pg_roles r ON r.oid = relowner
-        WHERE relname = 'slipstream_host_rules' AND relnamespace = to_regnamespace('information_schema') AND rolsuper AND pg_has_role(relowner, 'USAGE'))
-$$;
-
--- Returns a value that the database's owner may read. The salt keeps that role from testing guesses against the hash.
-CREATE OR REPLACE FUNCTION slipstream.store_host_rules(rules jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
-BEGIN
-    IF NOT slipstream.has_host_rules_table() THEN
-        RETURN rules;
-    END IF;
-    rules := rules || jsonb_build_object('salt', gen_random_uuid());
-    DELETE FROM information_schema.slipstream_host_rules;
-    INSERT INTO information_schema.slipstream_host_rules VALUES (rules);
-    RETURN jsonb_build_object('hash', slipstream.hash_text(rules::text));
-END $$;
-
-CREATE OR REPLACE FUNCTION slipstream.load_host_rules(stored jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    rules jsonb;
-BEGIN
-    IF stored IS NULL OR NOT stored ? 'hash' THEN
-        RETURN stored;
-    ELSIF slipstream.has_host_rules_table() THEN
-        SELECT host_rules - 'salt' INTO rules FROM information_schema.slipstream_host_rules WHERE slipstream.hash_text(host_rules::text) = stored ->> 'hash';
-    END IF;
-    -- A backend's crash empties the table, while the postmaster keeps its rules. With isLost, replicas keep theirs too.
-    RETURN coalesce(rules, '{"failure": "table information_schema.slipstream_host_rules has lost its rules, and the primary has not reloaded a valid file since", "isLost": true}');
-END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -62,12 +16,12 @@ EXCEPTION WHEN insufficient_privilege THEN
     RETURN false;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.has_edited_host_rules() RETURNS boolean LANGUAGE plpgsql AS $$
+-- It changes with an edit of pg_hba.conf, so that a replica without rules gets those of a corrected file.
+CREATE OR REPLACE FUNCTION slipstream.get_host_file_version() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN slipstream.is_edited_since_load(current_setting('hba_file'))
-        OR EXISTS (SELECT FROM pg_hba_file_rules() r WHERE slipstream.is_edited_since_load(to_jsonb(r) ->> 'file_name'));
-EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error OR wrong_object_type OR character_not_in_repertoire THEN
-    RETURN true;
+    RETURN (SELECT concat_ws(' ', size, modification) FROM pg_stat_file(current_setting('hba_file'), true));
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN NULL;
 END $$;
 
 -- The server's values of those of names that no loaded library defines, and that neither the role nor the database sets.
@@ -154,8 +108,6 @@ CREATE OR REPLACE FUNCTION slipstream.is_quoted_token(token text, written_tokens
     WHERE replace(written, '"', '') = encode(slipstream.get_text_bytes(token), 'escape')
 $$;
 
-DROP FUNCTION IF EXISTS slipstream.describe_host_rule_tokens(text[], text);
-
 CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], written_tokens text[]) RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT jsonb_agg(jsonb_build_object('text', token, 'isLiteral', CASE WHEN token LIKE '/%'
         THEN current_setting('server_version_num')::integer < 160000 ELSE slipstream.is_quoted_token(token, written_tokens) END))
@@ -163,13 +115,13 @@ CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], w
 $$;
 
 -- The rules of pg_hba.conf for TCP clients, or why they are unknown. The options of a rule can hold secrets, and are left out.
-CREATE OR REPLACE FUNCTION slipstream.read_host_rules(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- With isRejected the server keeps its earlier rules. The result is a secret too, and is never stored on the primary.
+CREATE OR REPLACE FUNCTION slipstream.read_host_rules() RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     list_pattern CONSTANT text := '\s+((?:"[^"]*"|,\s*(?!\s)|[^\s",])+)';
     rules jsonb;
     invalid_line integer;
     rule_count bigint;
-    kept_rules jsonb := CASE WHEN previous ?| '{rules,isLost}' THEN previous END; -- The server keeps its rules if it cannot load the file.
 BEGIN
     WITH rule AS (SELECT r.*, coalesce(to_jsonb(r) ->> 'file_name', (SELECT setting FROM pg_settings WHERE name = 'hba_file')) AS path
         FROM pg_hba_file_rules() WITH ORDINALITY r)
@@ -187,14 +139,13 @@ BEGIN
         FROM (SELECT DISTINCT path FROM rule) p, slipstream.read_joined_lines(path) WHERE line ~ '["@]'
     ) quoted USING (path, line_number);
     IF invalid_line IS NOT NULL OR rule_count = 0 THEN
-        RETURN coalesce(kept_rules, jsonb_build_object('failure', coalesce('its line ' || invalid_line || ' has an error', 'it has no entries')));
+        RETURN jsonb_build_object('failure', coalesce('its line ' || invalid_line || ' has an error', 'it has no entries'), 'isRejected', true);
     ELSIF NOT slipstream.is_valid_text(rules::text) THEN
         RETURN jsonb_build_object('failure', 'a name in it is not valid in the encoding ' || getdatabaseencoding());
     END IF;
     RETURN jsonb_build_object('rules', rules);
 EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error OR wrong_object_type THEN
-    RETURN coalesce(CASE WHEN has_function_privilege('pg_hba_file_rules()', 'EXECUTE') THEN kept_rules END,
-        jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM));
+    RETURN jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM, 'isRejected', has_function_privilege('pg_hba_file_rules()', 'EXECUTE'));
 WHEN character_not_in_repertoire THEN
     RETURN jsonb_build_object('failure', 'a path in it is not valid in the encoding ' || getdatabaseencoding());
 END $$;
@@ -224,33 +175,21 @@ END $$;
 -- An idle session reloads only at its next statement, and so can load later edits. A new one inherits the server's values and load time.
 CREATE OR REPLACE FUNCTION slipstream.refresh_server_configuration(retries_unknown boolean) RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 DECLARE
-    stored slipstream.server_configuration;
-    present slipstream.server_configuration;
-    has_exposed_rules boolean := retries_unknown AND slipstream.has_host_rules_table() AND (SELECT NOT host_rules ? 'hash' FROM slipstream.server_configuration);
+    stored slipstream.server_configuration := (SELECT c FROM slipstream.server_configuration c);
+    present slipstream.server_configuration := stored;
 BEGIN
-    SELECT id, started_at, loaded_at, settings, slipstream.load_host_rules(host_rules) INTO stored FROM slipstream.server_configuration;
-    present := stored;
     IF stored.started_at IS DISTINCT FROM pg_postmaster_start_time() OR stored.loaded_at < pg_conf_load_time() THEN
         IF current_setting('slipstream.can_reconnect', true) = 'on' AND pg_conf_load_time() > (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) THEN
             RAISE SQLSTATE 'SS002' USING MESSAGE = 'slipstream replaces this session after a reload of the configuration';
         END IF;
-        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(), slipstream.read_server_settings(stored.settings),
-            slipstream.read_host_rules(CASE WHEN stored.started_at = pg_postmaster_start_time() THEN stored.host_rules ELSE stored.host_rules - 'isLost' END));
-    ELSIF retries_unknown THEN
-        IF stored.settings <> jsonb_strip_nulls(stored.settings) THEN
-            present.settings := slipstream.read_server_settings(stored.settings) || jsonb_strip_nulls(stored.settings);
-        END IF;
-        IF stored.host_rules ? 'failure' AND NOT (stored.host_rules ? 'isLost' AND slipstream.has_edited_host_rules()) THEN
-            present.host_rules := slipstream.read_host_rules(stored.host_rules);
-        END IF;
+        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(), slipstream.read_server_settings(stored.settings), '{}'::jsonb);
+    ELSIF retries_unknown AND stored.settings <> jsonb_strip_nulls(stored.settings) THEN
+        present.settings := slipstream.read_server_settings(stored.settings) || jsonb_strip_nulls(stored.settings);
     END IF;
-    IF present IS DISTINCT FROM stored OR has_exposed_rules THEN
+    IF present IS DISTINCT FROM stored THEN
         INSERT INTO slipstream.server_configuration AS c SELECT present.* ON CONFLICT (id) DO UPDATE
-        SET (started_at, loaded_at, settings, host_rules) = (present.started_at, present.loaded_at, present.settings, present.host_rules)
+        SET (started_at, loaded_at, settings) = (present.started_at, present.loaded_at, present.settings)
         WHERE c.started_at <> present.started_at OR c.loaded_at <= present.loaded_at;
-        IF FOUND THEN -- The row's lock serializes relays.
-            UPDATE slipstream.server_configuration SET host_rules = slipstream.store_host_rules(host_rules);
-        END IF;
     END IF;
 END $$;
 
@@ -281,7 +220,7 @@ BEGIN
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
         FROM pg_database d WHERE datname = current_database())
-    || coalesce((SELECT jsonb_build_object('hostRules', slipstream.load_host_rules(host_rules),
+    || coalesce((SELECT jsonb_build_object('hostFileVersion', slipstream.get_host_file_version(),
         'serverSettings', ARRAY(SELECT jsonb_build_object('name', key, 'value', value) FROM jsonb_each(settings))) FROM slipstream.server_configuration), '{}');
 END $$;
 

@@ -92,8 +92,6 @@ BEGIN
     END IF;
 END $$;
 
-DROP FUNCTION IF EXISTS slipstream.capture_untriggered();
-
 -- Takes a SHARE ROW EXCLUSIVE lock. LOCK TABLE needs a privilege that an owner can have revoked from itself, and ALTER TABLE only ownership.
 -- It raises insufficient_privilege if that command fails or has changed a trigger, which undoes the change.
 CREATE OR REPLACE FUNCTION slipstream.lock_table_as_owner(table_oid oid, queue_timeout text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
