@@ -7,6 +7,7 @@ package change
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -25,12 +26,21 @@ var ErrRestored = fmt.Errorf("%w: the primary was restored to an earlier state o
 // Unlike ErrHistory, it is no reason to discard data.
 var ErrFormerPrimary = errors.New("the timeline is that of a former primary")
 
-// CommitTime is the timestamp in a commit's WAL record, in microseconds since 2000. It distinguishes commits that have the same
+// CommitTime is the result of NewCommitTime for a commit's WAL record. It distinguishes commits that have the same
 // position before and after a restore of the primary. It is zero if it is unknown.
 //
 // It is negative for an optional commit, which has no rows or definitions and can be missing from another relay's log.
 // A log then has the negated time of that commit, and a subscriber that of the last commit that is not optional.
 type CommitTime int64
+
+// NewCommitTime takes microseconds since 2000. A replication origin can give a commit any timestamp, and gives it 0 by default.
+// The result is always positive, so it is never taken for an unknown or optional one: other timestamps map to beyond the year 148,000.
+func NewCommitTime(timestamp int64) CommitTime {
+	if timestamp <= 0 {
+		return CommitTime(timestamp&math.MaxInt64 | 1<<62)
+	}
+	return CommitTime(timestamp)
+}
 
 // IsOptional reports whether t belongs to an optional commit.
 func (t CommitTime) IsOptional() bool { return t < 0 }

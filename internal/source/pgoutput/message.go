@@ -126,5 +126,5 @@ func (c *cursor) readTuple(tuple change.Tuple, columnCount int, allowUnchanged b
 func (c *cursor) readCommitFields() (start, end change.Position, commitTime change.CommitTime) {
 	c.readByte() // flags
 	start, end = change.Position(c.readUint64()), change.Position(c.readUint64())
-	return start, end, change.CommitTime(c.readUint64())
+	return start, end, change.NewCommitTime(int64(c.readUint64()))
 }

@@ -115,7 +115,7 @@ func (t *Transaction) parseCompletion(input *cursor, info uint8, format Format) 
 // setTime reads the timestamp at the end of fields.
 func (t *Transaction) setTime(fields []byte) {
 	if len(fields) >= 8 {
-		t.Time = change.CommitTime(native.Uint64(fields[len(fields)-8:]))
+		t.Time = change.NewCommitTime(int64(native.Uint64(fields[len(fields)-8:])))
 	}
 }
 
