@@ -1,30 +1,11 @@
 package schema
 
 import (
-	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
 )
-
-func TestPasswordChangeWithoutSecretsIsRepeated(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, "CREATE ROLE changed LOGIN PASSWORD 'old'; CREATE ROLE unchanged LOGIN PASSWORD 'old'")
-	p.must(p.replay())
-	// With this function, AddSecrets adds as little as a relay of release d656498.
-	original := pgtest.QueryValue[string](t, p.primary, "SELECT prosrc FROM pg_proc WHERE proname = 'describe_secrets'")
-	const replaceSQL = "UPDATE pg_proc SET prosrc = $1 WHERE proname = 'describe_secrets'"
-	pgtest.Exec(t, p.primary, replaceSQL, "BEGIN END")
-	p.run("ALTER ROLE changed PASSWORD 'new'")
-	if actual := p.queryLines(p.store, "SELECT rolname::text FROM pg_authid WHERE rolname ~ 'changed' AND rolpassword <> ''"); !slices.Equal(actual, []string{"unchanged"}) {
-		t.Errorf("roles %q have a password, expected only the role unchanged", actual)
-	}
-	pgtest.Exec(t, p.primary, replaceSQL, original)
-	p.must(capture.RepeatAccess(t.Context(), p.primary))
-	p.must(p.replay())
-	p.checkSameResult("SELECT concat(rolpassword) FROM pg_authid WHERE rolname ~ 'changed'")
-}
 
 func TestSetupIgnoresUnloadedSettings(t *testing.T) {
 	t.Parallel()

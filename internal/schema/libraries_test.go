@@ -11,7 +11,6 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema/capture"
 	"slipstream/internal/schema/tablestate"
 )
 
@@ -86,7 +85,7 @@ func TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries(t *testing.T) {
 	// The primary has had another ICU before, which has computed an unknown part of the rows.
 	p.setOtherVersion("none")
 	pgtest.Exec(t, p.store, `UPDATE slipstream.object SET definition = jsonb_set(definition, '{libraries,ICU}', '"earlier"') WHERE class = 'database'`)
-	p.must(capture.RepeatAccess(t.Context(), p.primary))
+	p.exec("UPDATE slipstream.capture_state SET access_rows_hash = NULL") // The next capture describes the database again.
 	p.must(p.replay())
 	if copied := p.copyTables(); !slices.Equal(copied, []string{"ordered"}) {
 		t.Errorf("after an update of the primary's ICU the copied tables are %v, expected ordered", copied)

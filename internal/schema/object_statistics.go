@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 )
@@ -18,11 +16,6 @@ var statisticsKinds = map[rune]string{'d': "ndistinct", 'f': "dependencies", 'm'
 
 // reconcileStatistics follows what determines the planner's statistics, and has RunMaintenance analyze the affected tables.
 func (r *reconciler) reconcileStatistics(ctx context.Context) error {
-	if r.isStarting() {
-		if err := r.dropUnsafeStatistics(ctx); err != nil {
-			return err
-		}
-	}
 	hasChangedObjects := map[uint32]bool{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
 		if o.hasChangedStatistics() {
@@ -136,30 +129,6 @@ func (r *reconciler) createStatisticsObject(ctx context.Context, table, o *objec
 		"SELECT concat(max(slipstream.find_statistics_refusal(stxexprs))) FROM pg_statistic_ext WHERE stxrelid = $1 AND stxname = $2", table.storeOID, o.Name)
 	if refusal != "" {
 		return pgclient.UnsupportedError(refusal)
-	}
-	return err
-}
-
-// dropUnsafeStatistics drops the objects that an earlier release has created, and createStatisticsObject refuses.
-func (r *reconciler) dropUnsafeStatistics(ctx context.Context) error {
-	type unsafeObject struct {
-		TableID                      uint32
-		Name, QualifiedName, Refusal string
-	}
-	unsafeObjects, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[unsafeObject], `
-		SELECT id, stxname::text, format('%s.%I', stxnamespace::regnamespace, stxname), refusal
-		FROM (SELECT * FROM pg_statistic_ext WHERE stxnamespace <> $1 OFFSET 0) s JOIN slipstream.table_state ON store_oid = stxrelid,
-			slipstream.find_statistics_refusal(stxexprs) refusal WHERE refusal IS NOT NULL`, catalogSchemaOID)
-	for _, found := range unsafeObjects {
-		described, err := r.listChildren(ctx, found.TableID, description.ClassStatistics)
-		if err = cmp.Or(err, r.exec(ctx, "DROP STATISTICS %s", found.QualifiedName)); err != nil {
-			return err
-		}
-		for _, o := range described {
-			if o.Name == found.Name {
-				o.setFailure(found.Refusal)
-			}
-		}
 	}
 	return err
 }

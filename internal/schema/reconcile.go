@@ -60,9 +60,6 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 }
 
 func (r *reconciler) applyPayload(ctx context.Context) error {
-	if err := r.discardOutdatedPasswords(ctx, r.payload.Entries); err != nil {
-		return err
-	}
 	if err := r.merge(ctx, r.payload.Entries); err != nil {
 		return err
 	}
@@ -167,7 +164,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		r.recordIndexedFunctions, r.reconcileRoles,
 		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,
-		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
+		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables,
 		r.guardUntrustedParents, r.followReferenceSystems, r.attachTypedTables, r.reconcileStatistics,

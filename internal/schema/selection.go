@@ -35,10 +35,7 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 		if err := r.touchSettingDependentTables(ctx); err != nil {
 			return err
 		}
-		if err := r.retryFailedAdoptions(ctx); err != nil {
-			return err
-		}
-		if err := r.recheckDeniedBuiltins(ctx); err != nil {
+		if err := r.repairEarlierReleases(ctx); err != nil {
 			return err
 		}
 		return r.reconcile(ctx)

@@ -60,16 +60,10 @@ func TestLoginsThatThePrimaryRefuses(t *testing.T) {
 		t.Errorf("pg_stat_statements has no statement or the reader's password: %s", statements)
 	}
 
-	// A starting relay sends the passwords again, and ignores the database's default role.
+	// A starting relay ignores the database's default role.
 	c.exec(`ALTER DATABASE freight SET role = "andr?"`)
-	const capturedAtSQL = "SET ROLE NONE; SELECT captured_at FROM slipstream.capture_state"
-	c.checkReplica("", "SELECT 1", "1")
-	capturedAt := c.query(c.PrimaryDSN, capturedAtSQL)
 	testsupport.RequireNoError(t, c.Relays[0].Restart())
 	c.checkReplica("", "SELECT 1", "1")
-	if c.query(c.PrimaryDSN, capturedAtSQL) == capturedAt {
-		t.Errorf("captured_at is still %s after the relay's restart", capturedAt)
-	}
 
 	pgtest.Exec(t, clustertest.Connect(t, c.PrimaryDSN+"&dbname=postgres"), "ALTER DATABASE freight ALLOW_CONNECTIONS false")
 	c.waitForBoth(andre, "SELECT 1", `55000 database "freight" is not currently accepting connections`)

@@ -140,7 +140,7 @@ var jobs = []writerProfile{
 	}},
 	{kind: "refresh", generate: func(g *generator) { g.refreshSummary("") }},
 	{kind: "refresh-concurrently", generate: func(g *generator) { g.refreshSummary("CONCURRENTLY") }},
-	{kind: "delete-during-load", breaksPreviousRelease: true, causesCopy: true, generate: func(g *generator) {
+	{kind: "delete-during-load", causesCopy: true, generate: func(g *generator) {
 		g.computeLines(checker.Update, "CREATE TABLE line_new AS SELECT id, %s AS value, payload FROM line")
 		first := g.random.Int64N(g.jobRowCount)
 		g.addStatement(checker.Delete, checker.Line, first, first+9, func(int64) string {
@@ -149,7 +149,7 @@ var jobs = []writerProfile{
 		g.addSchemaChange("ALTER TABLE line_new ADD PRIMARY KEY (id)")
 		g.swapLines()
 	}},
-	{kind: "type-change-during-load", breaksPreviousRelease: true, causesCopy: true, generate: func(g *generator) {
+	{kind: "type-change-during-load", causesCopy: true, generate: func(g *generator) {
 		g.addStatement(checker.TypeChange, checker.LabelConstant, 0, 0, func(int64) string {
 			return "DROP VIEW label_constant; ALTER TYPE label RENAME TO old_label; CREATE TYPE label AS ENUM ('-1', '-2'); " +
 				"ALTER TABLE labeled ALTER label TYPE label USING '-1'; DROP TYPE old_label; " + labelViewSQL
@@ -159,9 +159,9 @@ var jobs = []writerProfile{
 		})
 	}},
 	// The statistics say that invoice_id is unique, while all rows have the same.
-	{kind: "composite-key-update", breaksPreviousRelease: true, setupSQL: "UPDATE entry SET invoice_id = 0", generate: (*generator).spreadEntries},
-	{kind: "keyless-reload", breaksPreviousRelease: true, generate: func(g *generator) { g.reloadAudit(g.jobRowCount / 4) }},
-	{kind: "keyless-new-partition", breaksPreviousRelease: true, generate: func(g *generator) {
+	{kind: "composite-key-update", setupSQL: "UPDATE entry SET invoice_id = 0", generate: (*generator).spreadEntries},
+	{kind: "keyless-reload", generate: func(g *generator) { g.reloadAudit(g.jobRowCount / 4) }},
+	{kind: "keyless-new-partition", usesNewFeature: true, generate: func(g *generator) {
 		g.addChange(checker.Delete, checker.Audit, 0, g.jobRowCount-1)
 		g.addSchemaChange("DROP TABLE audit_change; CREATE TABLE audit_change PARTITION OF audit_log DEFAULT")
 		g.reloadAudit(0)
@@ -284,7 +284,7 @@ func combineJobs(parts []writerProfile) writerProfile {
 func selectJobs(options Options) []writerProfile {
 	return slices.DeleteFunc(slices.Clone(jobs), func(job writerProfile) bool {
 		matches, _ := path.Match(cmp.Or(options.JobPattern, "*"), job.kind)
-		return !matches || job.causesCopy && options.OmitRewrites || job.breaksPreviousRelease && options.PreviousExecutable != ""
+		return !matches || job.causesCopy && options.OmitRewrites || job.usesNewFeature && options.PreviousExecutable != ""
 	})
 }
 

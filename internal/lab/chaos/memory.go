@@ -72,7 +72,6 @@ func (d *deployment) mountMemoryDirectory(config *cluster.NodeConfig) error {
 		return err
 	}
 	d.mountPoints, d.memoryDirectories = append(d.mountPoints, path), append(d.memoryDirectories, path)
-	// Unlike a flag, a variable does not stop the previous release.
 	config.Environment = append(config.Environment, "SLIPSTREAM_STORE_MEMORY_DIR="+path)
 	return os.Chmod(path, 0o755)
 }

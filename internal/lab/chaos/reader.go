@@ -60,8 +60,6 @@ type reader struct {
 	recorder *recorder
 	// jobRowCount is set for a reader of the jobs' tables.
 	jobRowCount int64
-	// readsPreviousRelease omits the reads that the previous release answers wrongly.
-	readsPreviousRelease bool
 }
 
 // drawJobTables returns some relations of the jobs, in a random order. The share of complete scans falls with their cost.
@@ -97,7 +95,6 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 			request.pause = time.Duration(random.Int64N(int64(3 * time.Second)))
 		}
 		switch choice, created := random.IntN(10), log.latestFunction.Load(); {
-		case r.readsPreviousRelease:
 		case choice < 2:
 			request.usesHeldCursor, request.requirementsInQuery, request.explicit = true, choice == 0, true
 		case choice == 2 && created != nil:

@@ -145,7 +145,7 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 		for readerIndex, meanPause := range meanPauses {
 			streamIndex++
 			random := rand.New(rand.NewPCG(r.options.Seed, uint64(streamIndex)))
-			reader := &reader{session: session{dsn: probe.dsn}, node: probe.node, recorder: r.recorder, readsPreviousRelease: r.options.PreviousExecutable != ""}
+			reader := &reader{session: session{dsn: probe.dsn}, node: probe.node, recorder: r.recorder}
 			if readerIndex >= len(readerMeanPauses) {
 				reader.jobRowCount = r.options.JobRowCount
 			}

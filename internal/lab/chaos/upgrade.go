@@ -50,7 +50,7 @@ func (d *deployment) upgradeNodes(ctx context.Context) error {
 
 func upgradeNode(i *injection, ending string) (err error) {
 	options := i.deployment.options
-	switch i.fault.IsUpgrade = true; ending {
+	switch ending {
 	case "stop":
 		err = i.stop()
 	case "kill":

@@ -129,8 +129,8 @@ type writerProfile struct {
 	isJob       bool
 	// causesCopy marks a job after which replicas can have to copy a table.
 	causesCopy bool
-	// breaksPreviousRelease marks a job that the previous release applies wrongly or too slowly.
-	breaksPreviousRelease bool
+	// usesNewFeature marks a job that the previous release does not support.
+	usesNewFeature bool
 	// createsFunction adds a function with a new name to each transaction: see formatFunctionName.
 	createsFunction bool
 	// setupSQL runs in a transaction of its own before a job.

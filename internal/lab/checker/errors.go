@@ -12,13 +12,6 @@ func checkReadErrors(history *History, oracle *oracle, episodes map[string][]epi
 	var violations violationList
 	for _, node := range history.Run.Replicas {
 		damages, faults := listDamagePeriods(history, node), history.listFaultsAffecting(node)
-		// The previous release ends every reader at any DDL.
-		var upgradeEnd Time
-		for _, episode := range episodes[node] {
-			if slices.ContainsFunc(episode.faults, func(fault Fault) bool { return fault.IsUpgrade }) {
-				upgradeEnd = episode.recovered
-			}
-		}
 		typeChanges := listTypeChangePeriods(history, oracle, node)
 		mayBeInFirstSeed := history.Run.Source == ExternalSource
 		for _, read := range history.listReads(node) {
@@ -36,7 +29,7 @@ func checkReadErrors(history *History, oracle *oracle, episodes map[string][]epi
 				violations.add(Prefix, node, read.End, "a read found no such object: %s", read.Failure.Message)
 			case code == "72000" || (code == "40001" || code == "55000") && read.HasDDLTables || isLostConnection:
 			case code == "40001" && slices.ContainsFunc(typeChanges, func(p period) bool { return p.start <= read.End && read.Start <= p.end }):
-			case read.Start > upgradeEnd && !overlapsEpisode(episodes, []string{node}, read.Start, read.End, acceptEveryEpisode):
+			case !overlapsEpisode(episodes, []string{node}, read.Start, read.End, acceptEveryEpisode):
 				violations.add(ReadErrors, node, read.End, "a read failed without a fault or DDL on its tables: %s", read.Failure.Message)
 			}
 		}

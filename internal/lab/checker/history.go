@@ -184,8 +184,6 @@ type Fault struct {
 	StallsApply bool `json:"stalls_apply,omitempty"`
 	// LosesCommits marks a promotion of a standby that may lack commits. It implies LosesData.
 	LosesCommits bool `json:"loses_commits,omitempty"`
-	// IsUpgrade marks a restart that replaces the previous release.
-	IsUpgrade bool `json:"is_upgrade,omitempty"`
 }
 
 // Exit is the exit of a node's process that no fault caused.

@@ -60,7 +60,7 @@ var (
 	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive, Summary, SummarySample}, ShapeTables)
 	// ShapeTables are the relations of the jobs whose keys or column types differ from the others'.
 	ShapeTables = []Table{Entry, Audit, Parcel, LabelConstant}
-	// SmallJobTables covers every relation of the jobs at a low cost, except Summary, which the previous release lacks.
+	// SmallJobTables covers every relation of the jobs at a low cost, except Summary.
 	SmallJobTables = []Table{LineSample, ArchiveSample, Staging, ViewConstant, FunctionConstant}
 
 	allTables = slices.Concat(Tables, JobTables)

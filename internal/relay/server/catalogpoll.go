@@ -41,8 +41,6 @@ type catalogPoller struct {
 	commits        *commitChecker
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
-	// hasRepeatedAccess is set once this process has sent all roles. An older relay can have omitted their passwords.
-	hasRepeatedAccess atomic.Bool
 	// needsInventory makes the next audit list all objects, even if their keys are those of the previous one.
 	needsInventory atomic.Bool
 	// accessDueTime and accessDuration belong to pollAccessIfDue.
@@ -171,10 +169,6 @@ func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (complet
 
 func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
 	err := capture.RecordAccess(ctx, conn, true)
-	if err == nil && !p.hasRepeatedAccess.Swap(true) {
-		err = capture.RepeatAccess(ctx, conn)
-		p.hasRepeatedAccess.Store(err == nil)
-	}
 	p.isAccessCurrent.Store(err == nil)
 	return err
 }

@@ -39,11 +39,6 @@ func RecordAccess(ctx context.Context, primary *pgx.Conn, isExhaustive bool) err
 	return callCaptureFunction(ctx, primary, "capture roles and database settings", fmt.Sprintf("capture_access(%t)", isExhaustive))
 }
 
-// RepeatAccess is RecordAccess that records the roles and the database even if they have not changed.
-func RepeatAccess(ctx context.Context, primary *pgx.Conn) error {
-	return callCaptureFunction(ctx, primary, "capture roles and database settings", "repeat_access()")
-}
-
 // RecordRolesAndSettings is RecordAccess without isExhaustive and without REASSIGN OWNED, so its cost does not grow with the schema.
 func RecordRolesAndSettings(ctx context.Context, primary *pgx.Conn) error {
 	return callCaptureFunction(ctx, primary, "capture roles and database settings", "capture_access(false, false)")

@@ -78,12 +78,6 @@ BEGIN
         'hostRulesLoadTime', (SELECT extract(epoch FROM loaded_at)::text FROM slipstream.server_configuration), 'hostRules', slipstream.read_host_rules()));
 END $$;
 
--- capture_access that also sends what has not changed.
-CREATE OR REPLACE FUNCTION slipstream.repeat_access() RETURNS void LANGUAGE sql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
-    UPDATE slipstream.capture_state SET access_rows_hash = NULL;
-    SELECT slipstream.capture_access(false);
-$$;
-
 -- capture_commits for a series of role changes without a pause. With these locks none commits between the capture's snapshot
 -- and its commit, so replicas then have a state of the primary. The locks delay neither logins nor other DDL.
 CREATE OR REPLACE FUNCTION slipstream.capture_commits_with_locks(scope text, xids xid[]) RETURNS void

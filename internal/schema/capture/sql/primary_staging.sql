@@ -30,7 +30,7 @@ EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
 
--- Set-up cannot add a table to the schema, because a running relay of an earlier release would take that for an alteration.
+-- Set-up cannot add a table to the schema, because a running relay of release bbbd2b3 would take that for an alteration.
 -- pg_dump can lock capture_state for hours. An upgrade then leaves these columns and the staging publications to a later set-up.
 DO $$
 BEGIN
