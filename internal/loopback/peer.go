@@ -63,6 +63,8 @@ func querySocketOwner(source, destination netip.AddrPort) (uint32, error) {
 }
 
 // scanSocketOwners reads the list of all TCP sockets.
+//
+//nolint:staticcheck // procfs deprecates these lists in favor of sock_diag, which has failed here.
 func scanSocketOwners(source, destination netip.AddrPort) (uint32, error) {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
