@@ -35,6 +35,9 @@ Neither is faster throughout. Raw wins clearly only for geodetic polygons, whose
 **Chosen:** send formats. A value that they cannot hold marks its row, and replicas refuse that table. The decoder sees the stored form, so unlike pgoutput it needs no query and no copy for an empty point.
 Raw datums would not have removed the check for `NaN` points, because seeds lose them too.
 
+The scenario `production-schema` ran once at a small scale, on shared CPUs with a load average of 72: 3,000 bookings a second, a rebill of 300,000 rows and one replica.
+It stayed on the decoder, with a p99 lag of 105 ms and a maximum of 185 ms, beside 106 and 209 ms on a standby. All checksums were equal.
+
 ## Stored bytes for six types
 
 `seg`, `issn`, `upc`, `box2d`, `box3d` and `spheroid` have no send function, and their text is rounded. They have a fixed length and no embedded OID, so option 1 is simple for them, and every path uses it (`internal/storedvalue`).
@@ -62,4 +65,5 @@ So publishing them is safe only if no relay ever uses pgoutput. A publication th
 - A container of a text-only type counted as convertible. A default of one, in any table, would have failed the decoder's query of the catalogs.
 
 **Tests.** `TestPostGISValuesEqualPgoutput`, `TestPostGISRastersEqualPgoutput` and `TestPgvectorValuesEqualPgoutput` compare bytes with pgoutput's. `TestRandomJSONPathsAreReadBackExactly` parses 3,000 random paths back.
-The tests named `...TypesStayOnTheWALDecoder` add each type beside a reader and a writer. Not tested on real data: version 1 of PostGIS's format, a solid, and a store with a newer PostGIS.
+The tests named `...TypesStayOnTheWALDecoder` add each type beside a reader and a writer. A rolling upgrade from bbbd2b3, a store of PostgreSQL 18 beside a primary of 15, and a store without PostGIS were each run once by a script.
+Not tested on real data: version 1 of PostGIS's format, a solid, and a store with a newer PostGIS.
