@@ -90,7 +90,7 @@ func checkOneSeedOnWAL(t *testing.T, c *clustertest.Cluster) {
 // It then takes the tables through verify, a copy and a peer's seed.
 func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample) {
 	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE booking (id serial PRIMARY KEY)"})
-	writer, reader := c.ConnectPrimary(t), connectReplica(t, c)
+	writer, reader, store := c.ConnectPrimary(t), connectReplica(t, c), c.ConnectStore(t, 0)
 	stopWrites := repeatInBackground(t, func(ctx context.Context) error {
 		_, err := writer.Exec(ctx, "INSERT INTO booking SELECT FROM pg_sleep(0.002)")
 		return err
@@ -103,11 +103,18 @@ func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample
 	var allTables []string
 	for index, sample := range samples {
 		tables := createSampleTables(t, c, index, sample)
+		c.WaitUntilCaughtUp(t)
+		const generationsSQL = "SELECT sum(generation)::int FROM slipstream.table_state JOIN pg_class ON oid = store_oid WHERE relname = ANY ($1)"
+		expectedGenerations := pgtest.QueryValue[int](t, store, generationsSQL, tables)
 		for _, firstID := range []int{10, 20} {
 			for _, table := range tables {
 				c.ExecPrimary(t, formatSampleWrites(table, sample, firstID))
 			}
 			c.WaitUntilCaughtUp(t)
+		}
+		if actual := pgtest.QueryValue[int](t, store, generationsSQL, tables); actual != expectedGenerations {
+			t.Errorf("a table with %s was copied or refused: the sum of generations is %d, expected %d",
+				sample.typeName, actual, expectedGenerations)
 		}
 		pgtest.Exec(t, connectReplica(t, c), "TABLE "+strings.Join(tables, " UNION ALL TABLE "))
 		allTables = append(allTables, tables...)
@@ -116,9 +123,6 @@ func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample
 	stopWrites()
 	compareSampleTables(t, c, samples)
 	checkOneSeedOnWAL(t, c)
-	if log := cluster.ReadLogTail(c.Replicas[0].LogPath(), 1<<20); strings.Contains(log, "sample_") {
-		t.Errorf("a table was copied or refused:\n%s", log)
-	}
 	checkCommand(t, c, true, "tables are equal", "verify")
 
 	checkCommand(t, c, true, "", append([]string{"resync"}, allTables...)...)
