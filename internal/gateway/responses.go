@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -279,7 +280,7 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	if pending.requirements != nil && string(constraint) != guardConstraint && !s.hasError {
 		s.checkFailedQuery(pending.requirements, string(code), body)
 	}
-	if s.check(s.login.explainRoleError(body)) {
+	if s.check(cmp.Or(s.login.explainRoleError(body), explainMissingObject(body))) {
 		s.errorCode = string(code)
 	}
 	positionText, positionIndex := pgwire.FindErrorField(body, 'P')

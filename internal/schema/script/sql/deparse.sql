@@ -8,6 +8,12 @@ $$;
 
 CREATE OR REPLACE FUNCTION slipstream.restore_constants(deparsed text, tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    -- Deparsing prints the marks of CYCLE as 'Y'::text, where the grammar takes only text 'Y'. The first group keeps other quoted text.
+    IF strpos(tree, '{CTECYCLECLAUSE') > 0 THEN
+        deparsed := regexp_replace(deparsed, $pattern$(?x) ('[^']*' | "[^"]*")
+            | (\ TO\  | \ DEFAULT\ ) (?: ((?:'[^']*')+) :: ((?:"[^"]*" | [a-z\ .] | [(][0-9,]+[)])+) | (NULL) :: (?:"[^"]*" | [a-z\ .] | [(][0-9,]+[)])+ )
+              (?=\ DEFAULT\  | \ USING\ )$pattern$, '\1\2\4\3\5', 'g');
+    END IF;
     RETURN slipstream.restore_tsquery_constants(slipstream.restore_xml_constants(deparsed, tree), tree, '::"tsquery"');
 END $$;
 
