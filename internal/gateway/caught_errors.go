@@ -48,14 +48,16 @@ const (
 	kindMissing unavailableKind = "missing"
 	// kindDenied is a function that a replica lets nobody, or fewer roles than the primary, call.
 	kindDenied unavailableKind = "denied"
-	// kindSuperuser is a function or parameter that the primary's superusers may use only on the primary.
+	// kindSuperuser is a function that the primary's superusers may call only on the primary, and kindParameter such a parameter.
 	kindSuperuser unavailableKind = "superuser"
+	kindParameter unavailableKind = "parameter"
 	// kindLibrary is a function in C. It is like kindSuperuser if its library can ask whether the caller is one.
 	kindLibrary unavailableKind = "library"
 )
 
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
+	kindParameter: namesSuperuserParameter,
 }
 
 type unavailableObject struct {
@@ -133,6 +135,9 @@ func (i *effectIndex) findDirectEffects(query *statement.Statement, found statem
 
 // checkHandlers returns the refusal of a statement that has the effects found, or nil.
 func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
+	if found&namesSuperuserParameter != 0 && found&changesSettings != 0 {
+		found |= needsSuperuser
+	}
 	switch {
 	case found&catchesErrors == 0:
 		return nil
@@ -151,12 +156,13 @@ func (s *session) findHiddenError(objectOIDs map[uint32]bool, commandWords []sta
 	r, index := &s.reports, s.definitionIndex
 	var called statementEffects
 	for oid, isDefinition := range objectOIDs {
-		if called |= index.byCall[oid]; isDefinition {
+		called |= index.byCall[oid]
+		if nodes := index.graph.byOwner[oid]; isDefinition && len(nodes) > 0 && !nodes[0].isOwn {
 			r.reachedEffects |= index.byOwner[oid] &^ callsDeniedFunction // Its own trace tells a denied function from an overload.
 		}
 	}
 	for _, word := range commandWords {
-		r.reachedEffects |= index.byWord[word] & (needsSuperuser | altersTrace)
+		r.reachedEffects |= index.byWord[word] & (namesSuperuserParameter | altersTrace)
 	}
 	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && r.reachedEffects&changesSettings != 0 {
 		return errAlteredTrace

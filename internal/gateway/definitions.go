@@ -148,6 +148,8 @@ type definitionBody struct {
 	hasUntracedCalls, isDomainCheck bool
 	// isOwn is set for a function of schema slipstream.
 	isOwn bool
+	// hasClauses is set for a function with a SET clause.
+	hasClauses bool
 	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
@@ -299,7 +301,7 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 			name, _, _ := bytes.Cut(clause, []byte("="))
 			words = statement.AppendWords(words, name)
 		}
-		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs)}
+		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), hasClauses: len(clauses) > 0}
 		if body.hasUntracedCalls, body.isDomainCheck, body.isOwn = hasUntracedCalls, isDomainCheck, isOwn; isOwn {
 			body.effects = sourceEffects.getEffects(body.words) & changesSettings
 		} else {
@@ -332,6 +334,9 @@ func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable [
 			found := index.getEffects(body.words)
 			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithEffect(body.words, readsUnreplicatedData) {
 				found &^= readsUnreplicatedData
+			}
+			if found&namesSuperuserParameter != 0 && body.hasClauses {
+				found |= needsSuperuser
 			}
 			if body.isOwn {
 				found &^= handlerEffects | namesRequirement

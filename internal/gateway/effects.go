@@ -46,10 +46,11 @@ const (
 
 	// catchesErrors is set if it may run an exception handler.
 	catchesErrors
-	// usesMissingName, callsDeniedFunction and needsSuperuser stand for the kinds of unavailableObject.
+	// usesMissingName and the next three stand for the kinds of unavailableObject.
 	usesMissingName
 	callsDeniedFunction
 	needsSuperuser
+	namesSuperuserParameter
 	// runsAsSuperuser is set if it may call a SECURITY DEFINER function of a superuser of the primary.
 	runsAsSuperuser
 	// altersTrace is set if it names a parameter of traceDefaults, and lowersMessageLevel if a function sends the trace to the client.
@@ -57,7 +58,8 @@ const (
 	lowersMessageLevel
 
 	// handlerEffects matter only through checkHandlers and the trace.
-	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | runsAsSuperuser | altersTrace | lowersMessageLevel
+	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | namesSuperuserParameter |
+		runsAsSuperuser | altersTrace | lowersMessageLevel
 )
 
 // effectIndex holds the effects that a word gives a statement.

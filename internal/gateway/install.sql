@@ -204,9 +204,9 @@ BEGIN
         (SELECT setting FROM pg_config() c WHERE c.name = 'PKGLIBDIR'), '/', regexp_replace(probin, '^[$]libdir/', '')) END
     FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL;
 
-    RETURN QUERY SELECT 'superuser', 0::oid, s.name, '' FROM pg_settings s WHERE context = 'superuser' AND strpos(s.name, '.') = 0
+    RETURN QUERY SELECT 'parameter', 0::oid, s.name, '' FROM pg_settings s WHERE context = 'superuser' AND strpos(s.name, '.') = 0
         AND s.name NOT IN (SELECT granted FROM slipstream.list_superuser_parameters() granted)
-    UNION ALL SELECT 'superuser', 0::oid, unnest('{session_authorization,pg_replication_origin_status}'::text[]), '';
+    UNION ALL VALUES ('parameter', 0::oid, 'session_authorization', ''), ('superuser', 0, 'pg_replication_origin_status', '');
 END $$;
 
 -- The parameters of the context "superuser" that the primary's superusers may set. Version 14 has no privileges on parameters.

@@ -129,11 +129,17 @@ func (s *session) applyFindings() {
 			s.fail(errIsolationChanged)
 		}
 		s.check(found.Failure)
-		// An error that no handler has caught shows which statement of a pipeline was refused, and is in the client's encoding.
-		if found.Refusal != nil && (found.RefusalCount > 1 || !hasRefusalError(s.backend.reader.Unread())) {
+		if found.Refusal != nil && !s.isUncaughtRefusal(found) {
 			s.refuse(found.Refusal.Code, s.convertStoreText(found.Refusal.Message), found.IsTransient)
 		}
 	}
+}
+
+// isUncaughtRefusal reports whether found has the only pending refusal, and its error has arrived too. That
+// error shows which statement of a pipeline was refused, and is in the client's encoding.
+func (s *session) isUncaughtRefusal(found *plantrace.Findings) bool {
+	hasLaterRefusal := slices.ContainsFunc(s.reports.pending, func(later *plantrace.Findings) bool { return later.Refusal != nil })
+	return found.RefusalCount == 1 && !hasLaterRefusal && hasRefusalError(s.backend.reader.Unread())
 }
 
 // refuse fails the group with a refusal of the store.

@@ -35,6 +35,8 @@ const catchingSQL = `
 	CREATE FUNCTION sum_in_workers(OUT result text) LANGUAGE plpgsql
 		SET parallel_setup_cost = 0 SET parallel_tuple_cost = 0 SET min_parallel_table_scan_size = 0 SET parallel_leader_participation = off
 		AS $$ BEGIN result := (SELECT sum(refuse("Łódź")) FROM city); EXCEPTION WHEN OTHERS THEN result := 'fallback'; END $$;
+	CREATE FUNCTION catch_refusal() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN refuse(1); EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+	CREATE VIEW caught AS SELECT catch_refusal();
 	CREATE VIEW refused AS SELECT refuse(1); CREATE VIEW versioned AS SELECT value, xmin AS version FROM counter;`
 
 func TestNoSessionStateHidesAReport(t *testing.T) {
@@ -80,7 +82,10 @@ func TestReportBelongsToItsStatementInAPipeline(t *testing.T) {
 	if client.expect("TABLE refused", "!55000 I"); client.lastError.Message != "Łódź is not replicated" {
 		t.Errorf("got the message %q, expected the store's reason", client.lastError.Message)
 	}
-	client.expectPipeline([]string{"SELECT sum_in_workers()", "TABLE refused"}, "!55000 I")
+	// A later statement's own refusal must not stand for one that a handler has caught.
+	for _, sql := range []string{"TABLE refused", "SELECT *, 'xmin' FROM refused"} {
+		client.expectPipeline([]string{"TABLE caught", sql}, "!55000 I")
+	}
 }
 
 func TestTraceCannotBeSwitchedOff(t *testing.T) {

@@ -20,6 +20,9 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		CREATE FUNCTION try_inlined(note) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN capitalize('a');` + handler + `
 		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
 		CREATE FUNCTION try_setting() RETURNS text LANGUAGE plpgsql AS $$ BEGIN SET LOCAL deadlock_timeout = 500; RETURN 'set';` + handler + `
+		CREATE FUNCTION with_clause() RETURNS text SET deadlock_timeout = 500 RETURN 'set';
+		CREATE FUNCTION try_clause() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN with_clause();` + handler + `
+		CREATE FUNCTION try_reading() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('deadlock_timeout');` + handler + `
 		CREATE FUNCTION try_as_owner() RETURNS text SECURITY DEFINER RETURN try_setting();
 		CREATE FUNCTION try_number(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1::int;` + handler})
 	const readPage = "SELECT try('SELECT length(get_raw_' || 'page(''note'', 0))')"
@@ -31,6 +34,7 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		{"admin", "SELECT try_view()", refused},
 		{"alice", "SELECT try_collation()", refused},
 		{"admin", "SELECT try_setting()", refused},
+		{"admin", "SELECT try_clause()", refused},
 		{"alice", "SELECT try_as_owner()", refused},
 		{"admin", "SELECT try('SET LOCAL deadlock_' || 'timeout = 500')", refused},
 		{"admin", "SELECT try('SELECT set_config(''deadlock_'' || ''timeout'', ''500'', true)')", refused},
@@ -38,6 +42,7 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		{"admin", "SET log_min_messages = panic", "42501..."},
 		// These have the primary's result.
 		{"alice", "SELECT try_setting()", "fallback"},
+		{"admin", "SELECT try_reading()", "1s"},
 		{"alice", readPage, "fallback"},
 		{"admin", "SELECT try_number('a'), try('SELECT count(*) > 0 FROM pg_stat_activity'), try('SELECT 1 / 0')", "fallback|true|fallback"},
 		{"admin", "SELECT try('SELECT set_config(''work_mem'', ''1MB'', true)')", "1MB"},
