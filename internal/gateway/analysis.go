@@ -65,6 +65,7 @@ func (s *session) isAnalysisOutdated(earlier *analysis) bool {
 //
 // It waits for the session's requirement. After a timeout the analysis still runs, but its errors become refusals.
 func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analysis)) {
+	s.notePreparedStatement(&prepared.Statement)
 	if !prepared.Kind.IsForwarded() || prepared.Kind != statement.Query || s.isBindNext() && prepared.RefusalCode == "" {
 		switch isStaged := s.needsNoSnapshot(&prepared.Statement); {
 		case !prepared.Kind.IsForwarded(), isStaged && s.ensureBlock(), !isStaged && s.prepareStatement(&prepared.Statement):

@@ -51,7 +51,9 @@ func (s *session) connectBackend() bool {
 	}
 	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
 	delete(parameters, "replication")
-	maps.Copy(parameters, traceDefaults)
+	if maps.Copy(parameters, traceDefaults); s.router.isActive() {
+		parameters["slipstream_gateway.is_routed"] = "on"
+	}
 
 	b := &s.backend
 	dialed, err := net.DialTimeout("unix", s.login.store.SocketPath, pgwire.HandshakeTimeout)

@@ -164,10 +164,10 @@ func (s *session) findHiddenError(objectOIDs map[uint32]bool, commandWords []sta
 	for _, word := range commandWords {
 		r.reachedEffects |= index.byWord[word] & (namesSuperuserParameter | altersTrace)
 	}
-	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && r.reachedEffects&changesSettings != 0 {
+	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && (r.reachedEffects|r.possibleEffects)&changesSettings != 0 {
 		return errAlteredTrace
-	} else if called != 0 { // An earlier statement can have planned the cursor that runs the handler.
-		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser)
+	} else if called != 0 || len(commandWords) > 0 { // A cached plan or an earlier statement's cursor can run the handler.
+		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser | changesSettings)
 	}
 	return s.checkHandlers(r.reachedEffects)
 }

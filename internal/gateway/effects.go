@@ -203,6 +203,7 @@ func (s *session) prepareForEffects(found statementEffects) {
 	if mayReadSequence(found) && !mayReadSequence(found&^added) {
 		s.queueSequenceValues()
 	}
+	s.notePlannedEffects(found)
 	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}

@@ -142,11 +142,12 @@ BEGIN
 END $$;
 
 -- The planner does not inline a recursive call, so the inner set_config is the built-in one, provided that its arguments are plain parameters.
--- It always inlines the outer body. The role and the search path are frequent, and of no interest to the gateway.
+-- It always inlines the outer body. The role, the search path and custom parameters are frequent, and only a router needs the latter's names.
 CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURNS text LANGUAGE sql COST 1
 RETURN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
         THEN slipstream.assign_own_setting($1, $2, $3)
-    WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(?!role$|search_path$|slipstream_session[.])'
+    WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream[.]|(?!role$|search_path$)[^.]*$)'
+            OR slipstream.current_setting('slipstream_gateway.is_routed', true) IS NOT NULL
         THEN slipstream.announce_assignment($1, $2) IS NOT NULL ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);
 DROP FUNCTION IF EXISTS slipstream.report_assignment(text, text);

@@ -30,6 +30,7 @@ func (s *session) noteParameterStatus(body []byte) {
 		var majorVersion int
 		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
 		s.checksSnapshot, s.hasTransactionTimeout = majorVersion < firstVersionWithoutReset, majorVersion >= 17
+		s.reports.hasUntracedPrepare = majorVersion < 15
 	}
 	if index := slices.IndexFunc(s.parameters, func(known reportedParameter) bool { return known.name == name }); index >= 0 {
 		s.parameters[index].value = value

@@ -49,6 +49,10 @@ type backendReports struct {
 	markCount, answeredMarkCount uint64
 	// possibleEffects holds the effects of the latest traced statement's words, and reachedEffects those that the trace has confirmed.
 	possibleEffects, reachedEffects statementEffects
+	// hasUntracedPrepare is set on stores whose PREPARE prints no query tree.
+	hasUntracedPrepare bool
+	// checkedIndex holds the definitions under which no cached plan of the backend has refusableEffects, or is nil.
+	checkedIndex *effectIndex
 }
 
 // subscribeToReports requires an idle backend.
@@ -67,13 +71,50 @@ func (s *session) queueMark(sql string, possible, reached statementEffects) {
 }
 
 // queueTrace makes the store log the statement's query trees. Nothing else tells a system column from an alias
-// or a variable of the same name, in functions too, or shows the objects of computed SQL. A cached plan would have no tree.
+// or a variable of the same name, in functions too, or shows the objects of computed SQL.
 func (s *session) queueTrace(found statementEffects) {
 	current := s.block.Load()
 	hasPlans := found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(current.latestWords, transactionColumnTokens)
 	arguments := map[bool]string{true: "true", false: "false"}
-	s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
+	if s.reports.checkedIndex != s.definitionIndex || s.checkHandlers(found) != nil {
+		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
+		s.reports.checkedIndex = s.definitionIndex
+	}
+	s.notePlannedEffects(found)
 	s.queueMark("SELECT slipstream.begin_trace("+arguments[hasPlans]+", "+arguments[s.canConversionFail()]+")", found, current.directEffects)
+}
+
+// refusableEffects are those of the definitions whose query trees can cause a refusal.
+const refusableEffects = readsUnreplicatedData | handlerEffects&^(catchesErrors|runsAsSuperuser)
+
+// notePlannedEffects records that the backend may cache a plan with the effects found. A cached plan has no tree in a later trace.
+func (s *session) notePlannedEffects(found statementEffects) {
+	if found&refusableEffects != 0 {
+		s.reports.checkedIndex = nil
+	}
+}
+
+// notePreparedStatement precedes an analysis. Computed SQL can execute the statement.
+func (s *session) notePreparedStatement(prepared *statement.Statement) {
+	if index := s.reports.checkedIndex; index != nil {
+		if s.notePlannedEffects(index.getEffects(prepared.Words)); prepared.HidesNames {
+			s.reports.checkedIndex = nil
+		}
+	}
+}
+
+var errUntracedPrepare = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+	Message: "a replica with PostgreSQL 14 cannot check a statement that one query both prepares and executes", Hint: "Prepare it in an earlier query."}
+
+// checkUntracedPrepare covers a statement that a traced query prepares. It has a tree only after the next DISCARD PLANS.
+func (s *session) checkUntracedPrepare(found *plantrace.Findings) {
+	r := &s.reports
+	if found.PreparesStatement && r.hasUntracedPrepare {
+		r.checkedIndex, r.possibleEffects = nil, r.possibleEffects|preparesStatement
+	}
+	if found.ExecutesStatement && r.hasUntracedPrepare && r.possibleEffects&preparesStatement != 0 {
+		s.fail(errUntracedPrepare)
+	}
 }
 
 // finishTrace follows each query.
@@ -107,7 +148,9 @@ func (r *backendReports) takeFindings() {
 // finishReports ends an exchange. After an error, the responses to marks are missing.
 func (s *session) finishReports() {
 	s.reports.answeredMarkCount = s.reports.markCount
-	s.applyFindings()
+	if s.applyFindings(); s.hasError {
+		s.reports.checkedIndex = nil // The store may have skipped DISCARD PLANS, or have cached a refused plan.
+	}
 }
 
 // applyFindings fails the group if the records before the next unanswered mark show something that a replica refuses.
@@ -117,6 +160,7 @@ func (s *session) applyFindings() {
 		r.pending = slices.Delete(r.pending, 0, 1)
 		if current := s.block.Load(); current != nil && current.effects&needsTrace != 0 {
 			s.noteTracedObjects(found.ObjectOIDs)
+			s.checkUntracedPrepare(found)
 			s.check(s.findHiddenError(found.ObjectOIDs, slices.Collect(maps.Keys(found.CommandWords))))
 		}
 		for name := range found.AssignedNames {

@@ -116,3 +116,36 @@ func TestTraceEndsAfterAReset(t *testing.T) {
 		client.expect("SHOW debug_print_rewritten; SHOW debug_print_plan -- after "+sql, "off off I")
 	}
 }
+
+// Computed SQL keeps the session's plans, unless one of them may be refused.
+func TestCachedPlanCannotEscapeTheTrace(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(catchingSQL + runQuerySQL + `CREATE VIEW changing AS SELECT 'x' AS version;
+		CREATE FUNCTION read_version(is_needed boolean) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT version FROM versioned WHERE is_needed); END'`)
+	const warmUp, execute = "SELECT run_query('SELECT 1')", "SELECT run_query('EXE', 'CUTE cached')"
+	for _, step := range []struct {
+		prepare []pgproto3.FrontendMessage
+		sql     string
+	}{
+		{[]pgproto3.FrontendMessage{&pgproto3.Parse{Name: "cached", Query: "SELECT xmin FROM counter"}}, execute},
+		{[]pgproto3.FrontendMessage{&pgproto3.Parse{Name: "cached", Query: `SELECT U&"\0078min" FROM counter`}}, execute},
+		{makeExtendedQuery("PREPARE cached AS SELECT version FROM versioned"), execute},
+		{makeExtendedQuery("DO $$ BEGIN EXECUTE 'PREP' || 'ARE cached AS SELECT vers' || 'ion FROM vers' || 'ioned'; END $$"), execute},
+		{makeExtendedQuery("SELECT run_query('SELECT read_', 'version(false)')"), "SELECT run_query('SELECT read_', 'version(true)')"},
+	} {
+		client := r.connect(noWaitKeywords)
+		client.expect(warmUp, "1 I")
+		client.send(append(step.prepare, &pgproto3.Sync{})...)
+		client.receive(false)
+		client.expect(warmUp, "1 I")
+		client.expect(step.sql+" -- after "+describeGroup(step.prepare), "!55000 I")
+	}
+
+	r.connect(noWaitKeywords).expect("DO $$ BEGIN EXECUTE 'PREP' || 'ARE p AS SELECT x' || 'min FROM counter'; EXECUTE 'EXE' || 'CUTE p'; END $$", "!55000 I")
+	client := r.connect(noWaitKeywords)
+	client.expect("PREPARE cached AS TABLE changing; "+warmUp, "1 I")
+	r.define("CREATE OR REPLACE VIEW changing AS SELECT xmin::text AS version FROM counter")
+	client.expectGroup("I", &pgproto3.Describe{ObjectType: 'S', Name: "cached"})
+	client.expect(execute, "!55000 I")
+}

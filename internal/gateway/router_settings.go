@@ -66,7 +66,8 @@ func (c *settingChanges) noteName(name string) {
 
 // isGatewaySetting reports whether a lower-case name is one that the gateway assigns, or reports from its own copy.
 func isGatewaySetting(name string) bool {
-	return strings.HasPrefix(name, settingPrefix) || strings.HasPrefix(name, "slipstream_gateway.") ||
+	return strings.HasPrefix(name, settingPrefix) || strings.HasPrefix(name, statement.StoredSettingPrefix) ||
+		strings.HasPrefix(name, "slipstream_gateway.") ||
 		traceDefaults[name] != "" || statement.IsTransactionMode(name)
 }
 

@@ -132,6 +132,7 @@ func (b *block) addChangedName(name string) {
 // noteTracedObjects takes plantrace.Findings.ObjectOIDs.
 func (s *session) noteTracedObjects(objectOIDs map[uint32]bool) {
 	for oid, isDefinition := range objectOIDs {
+		s.notePlannedEffects(s.definitionIndex.byOwner[oid])
 		if s.noteTracedObject(oid); isDefinition {
 			s.noteTracedDefinition(oid)
 		}

@@ -17,6 +17,7 @@ func makeSQLStatement(words []statement.TokenHash, commands statement.CodeComman
 }
 
 func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
+	s.notePreparedStatement(prepare)
 	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
 	if s.router.isActive() && prepare.Text != "" {
 		prepared.source = string(pgwire.AppendMessage(nil, 'Q', prepare.Text, pgwire.Terminator))

@@ -33,6 +33,8 @@ type Findings struct {
 	AssignedNames map[string]bool
 	// ResetsIsolation is set by a reset of a transaction mode.
 	ResetsIsolation bool
+	// PreparesStatement and ExecutesStatement are set if a traced utility statement may be PREPARE or EXECUTE.
+	PreparesStatement, ExecutesStatement bool
 	// ObjectOIDs holds the relations and functions of the query trees. The value is true for a view or function that is not built in.
 	ObjectOIDs map[uint32]bool
 	// CommandWords holds the words of the traced utility statements, and the built-in parameters in set_config.
