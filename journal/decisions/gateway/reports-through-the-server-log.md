@@ -28,6 +28,7 @@ level to `postgres.log`. `debug_print_rewritten` is on at login and off by a ses
 - *Scanning under the log's mutex* would make every session wait for one backend's 60 MB tree. The mutex covers only the copy into a
   queue. Above 256 MiB of queues, the large ones lose records and their statements fail with `53000`.
 - The gateway's own functions name the debugging parameters, and so looked like a query that switches the trace off.
+- `PREPARE` prints no query tree on PostgreSQL 14. There a query that both prepares and executes a statement is refused.
 - Renaming every `slipstream.` name in `set_config` broke the replica's own `slipstream.reader_statements`.
 
 **Cost.** Mean latency in ms of one pgbench client on PostgreSQL 18, three alternating runs of 2 s on three CPUs of a busy machine:
