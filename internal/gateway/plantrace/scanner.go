@@ -49,8 +49,10 @@ type scanner struct {
 	// isInSystemView is set if the privileges on relationOID are those of the store's superuser.
 	isInSystemView bool
 	policies       policyScanner
-	// followsReset is set in a utility statement after the word RESET, and followsAt after the "at" of a line in the context.
-	isUtility, followsReset, followsAt bool
+	// followsReset is set in a utility statement after the word RESET.
+	isUtility, followsReset bool
+	// previousToken is in lower case, and only set in a utility statement.
+	previousToken []byte
 	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
 	selectsTransactionColumn, evaluatesTransactionColumn bool
 }
@@ -98,9 +100,10 @@ func (p *scanner) finishToken(found *Findings) {
 		if p.followsReset && bytes.Contains(lowered, []byte("isolation")) && !bytes.ContainsRune(lowered, '.') {
 			found.ResetsIsolation = true
 		}
-		found.PreparesStatement = found.PreparesStatement || bytes.Contains(lowered, []byte("prepare"))
-		found.ExecutesStatement = found.ExecutesStatement || !p.followsAt && bytes.Contains(lowered, []byte("execute"))
-		p.followsAt = string(lowered) == "at"
+		// The context also has "at EXECUTE", and the messages of refused writes, such as "cannot execute PREPARE TRANSACTION".
+		found.PreparesStatement = found.PreparesStatement || bytes.Contains(lowered, []byte("prepare")) && string(p.previousToken) != "execute"
+		found.ExecutesStatement = found.ExecutesStatement || bytes.Contains(lowered, []byte("execute")) && string(p.previousToken) != "at"
+		p.previousToken = lowered
 		p.followsReset = bytes.HasSuffix(lowered, []byte("reset")) || p.followsReset && string(lowered) == "transaction"
 	}
 	if token[0] < '0' || token[0] > '9' {
