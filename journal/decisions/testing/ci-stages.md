@@ -1,6 +1,6 @@
 # A CI that fails only for real faults
 
-**Problem.** Three of six whole runs before a release failed for three different causes. The last was the checker's own logical slot, which PostgreSQL could not decode
+**Problem.** Three whole runs before a release failed for three different causes. The last was the checker's own logical slot, which PostgreSQL could not decode
 ([the server's bug](../../bugs/sources/undecodable-transaction.md)); the oracle then retried from the same position for ever.
 
 ## The oracle's commit order
