@@ -34,6 +34,18 @@ func (p *pair) runTypeChange(test typeChangeCase) error {
 	return p.replay()
 }
 
+// protectsUsedRowTypes reports whether the primary locks a composite type for a new user, and refuses to alter one of which a view has a constant.
+// Minor versions such as 15.20 do.
+func (p *pair) protectsUsedRowTypes() bool {
+	conn := p.primaryServer.Open(p.t)
+	p.run("CREATE TYPE lock_probe AS (id int)")
+	pgtest.Exec(p.t, conn, "BEGIN; SET LOCAL slipstream.is_scan = on; CREATE TABLE lock_probe_user (value lock_probe)")
+	isLocked := pgtest.QueryValue[bool](p.t, conn, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'lock_probe'::regclass)")
+	pgtest.Exec(p.t, conn, "ROLLBACK")
+	p.run("DROP TYPE lock_probe")
+	return isLocked
+}
+
 func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	t.Parallel()
 	const (
@@ -74,6 +86,12 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 			ALTER TYPE state ADD VALUE 'held' BEFORE 'closed'; ALTER TYPE state ADD VALUE 'lost'; INSERT INTO u VALUES ('lost'), ('closed'), ('held');
 			CREATE VIEW v AS SELECT array_agg(state ORDER BY state) FROM u WHERE state >= 'held'`, "", nil})
 	}
+	protectsRowTypes := p.protectsUsedRowTypes()
+	if protectsRowTypes { // The primary itself prevents these cases.
+		tests = slices.DeleteFunc(tests, func(test typeChangeCase) bool {
+			return slices.Contains([]string{"new_table", "nested_type", "row_type", "partition_beside_attribute", "foreign_table"}, test.name)
+		})
+	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			p.t = t
@@ -88,6 +106,23 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 		})
 	}
 	p.t = t
+	if !protectsRowTypes {
+		checkOverlappingAttributeChanges(t, p, createInvoice)
+	}
+	for name, key := range map[string]string{"in_key_column": "state", "in_key_expression": "coalesce(state, fallback)"} {
+		p.seed(p.primary)
+		if err := p.runTypeChange(typeChangeCase{
+			name:    name,
+			fixture: "CREATE TYPE state AS ENUM ('open', 'held'); CREATE TABLE u (state state, fallback state) PARTITION BY LIST (" + key + ")",
+			first:   "CREATE TABLE u1 (LIKE u); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('open')",
+			second:  renameLabel + "; ALTER TYPE state RENAME VALUE 'held' TO 'open'",
+		}); !errors.Is(err, description.ErrReseed) {
+			t.Errorf("%s: a bound with an earlier label gave the error %v, expected ErrReseed", name, err)
+		}
+	}
+}
+
+func checkOverlappingAttributeChanges(t *testing.T, p *pair, createInvoice string) {
 	// The change commits last, and has not waited for the new table's writers.
 	changer := p.primaryServer.Open(t)
 	p.run(typeChangeFixture)
@@ -118,15 +153,4 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	p.run("SELECT slipstream.repeat_descriptions(NULL, ARRAY['in_policy.f'::regproc], ARRAY(SELECT oid FROM pg_policy))")
 	p.checkSameResult(policySQL)
 	p.checkSameResult("SELECT in_policy.f()::text")
-	for name, key := range map[string]string{"in_key_column": "state", "in_key_expression": "coalesce(state, fallback)"} {
-		p.seed(p.primary)
-		if err := p.runTypeChange(typeChangeCase{
-			name:    name,
-			fixture: "CREATE TYPE state AS ENUM ('open', 'held'); CREATE TABLE u (state state, fallback state) PARTITION BY LIST (" + key + ")",
-			first:   "CREATE TABLE u1 (LIKE u); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('open')",
-			second:  renameLabel + "; ALTER TYPE state RENAME VALUE 'held' TO 'open'",
-		}); !errors.Is(err, description.ErrReseed) {
-			t.Errorf("%s: a bound with an earlier label gave the error %v, expected ErrReseed", name, err)
-		}
-	}
 }
