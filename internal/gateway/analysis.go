@@ -17,14 +17,14 @@ import (
 
 const (
 	// maxAnalysisRetryWait bounds the wait for the newest definitions after a Parse has failed on ones that meet the session's requirement.
-	// A client can state a higher demand between that Parse and its Bind.
+	// A client can state a stricter requirement between that Parse and its Bind.
 	maxAnalysisRetryWait = time.Second
 	// maxAnalysisTextSize is the size of session.statements up to which an analysis keeps its text.
 	maxAnalysisTextSize = 2 << 20
 )
 
 var errOutdatedParameterTypes = &pgwire.Error{Code: pgerrcode.SnapshotTooOld,
-	Message: "the replica refuses the read: the statement's parameter types come from definitions that miss the demand", Hint: "Prepare the statement again."}
+	Message: "the replica refuses the read: the statement's parameter types come from definitions that miss the freshness requirement", Hint: "Prepare the statement again."}
 
 // analysis identifies the definitions from which the store inferred a statement's parameter types, or on which it allowed
 // a role. The store never repeats either.
@@ -45,7 +45,7 @@ func (s *session) makeAnalysis(meetsRequirement bool) analysis {
 	return made
 }
 
-// isAnalysisOutdated reports whether the definitions of earlier miss the present demand and have been replaced.
+// isAnalysisOutdated reports whether the definitions of earlier miss the present requirement and have been replaced.
 func (s *session) isAnalysisOutdated(earlier *analysis) bool {
 	publisher := s.server.config.Publisher
 	if earlier.startedAt == 0 || earlier.catalogRevision == publisher.CatalogRevision() {

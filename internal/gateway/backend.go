@@ -43,7 +43,7 @@ type request struct {
 	returnsSettings bool
 	// hasLastingEffects is set if no rollback undoes the request.
 	hasLastingEffects bool
-	// demands is that of the request's statement, or nil.
+	// requirements is that of the request's statement, or nil.
 	requirements *queryRequirements
 	// consume is optional, and receives the body of each DataRow or ParameterDescription before the group's first error.
 	consume func(body []byte)
@@ -129,7 +129,7 @@ type backend struct {
 	status     byte
 	values     []string
 	isPrepared [boundaryCount]bool
-	// demands belongs to the statement whose requests are being queued. It is nil if that raises none.
+	// requirements belongs to the statement whose requests are being queued. It is nil if that raises none.
 	requirements *queryRequirements
 	// unreportedStatements holds the names in the Parse messages that succeeded after an error of the gateway's own.
 	unreportedStatements []string

@@ -202,8 +202,8 @@ func (s *session) isMinPositionConfirmed(requirement snapshot.FreshnessRequireme
 	return requirement.MinPosition == 0 || !requirement.NeedsConfirmation || s.server.config.Publisher.IsHistoryConfirmed(s.settings.minPositionStatedAt)
 }
 
-// confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
-// each assignment of it. It subtracts the waiting time from demand.WaitTimeout.
+// confirmMinPosition waits until requirement.MinPosition is known to be on the store's timeline, once for
+// each assignment of it. It subtracts the waiting time from requirement.WaitTimeout.
 func (s *session) confirmMinPosition(requirement *snapshot.FreshnessRequirement) bool {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
 	if s.isMinPositionConfirmed(*requirement) {
@@ -244,7 +244,7 @@ func (s *session) noteRefusal(err error) *pgwire.Error {
 	return convertError(err)
 }
 
-// beginRead replaces the current block with one on the newest snapshot that meets demand.
+// beginRead replaces the current block with one on the newest snapshot that meets requirement.
 func (s *session) beginRead(requirement snapshot.FreshnessRequirement) {
 	// Earlier requests go first: they could fail, or delay the import until its exporter has ended.
 	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {

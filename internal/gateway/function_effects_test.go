@@ -36,7 +36,7 @@ func TestWordThatIsNoCommandAllowsRepetition(t *testing.T) {
 		}
 	}
 	client.expect("FETCH unrelated", "7 I")
-	r.isPartitioned.Store(true) // A heartbeat between the statement's arrival and its lease would meet the demand at the first attempt.
+	r.isPartitioned.Store(true) // A heartbeat between the statement's arrival and its lease would meet the requirement at the first attempt.
 	client.expect("SELECT WHERE run_latest('FETCH unrelated') < 0", "!72000 I")
 }
 

@@ -19,7 +19,7 @@ type sessionSettings struct {
 	requirement snapshot.FreshnessRequirement
 	// isCurrent is cleared by anything that may have changed the backend's values.
 	isCurrent bool
-	// minPositionStatedAt follows the write behind demand.MinPosition.
+	// minPositionStatedAt follows the write behind requirement.MinPosition.
 	minPositionStatedAt snapshot.Instant
 }
 

@@ -81,7 +81,7 @@ func parseDuration(text string) (time.Duration, error) {
 	return 0, fmt.Errorf("invalid duration %.64q: expected a number with the unit us, ms, s, min, h or d, from 0 to 24d", text)
 }
 
-// applySetting validates one of the gateway's settings and stores it in demand.
+// applySetting validates one of the gateway's settings and stores it in requirement.
 func applySetting(requirement *snapshot.FreshnessRequirement, name, value string) *pgwire.Error {
 	var err error
 	var hint string

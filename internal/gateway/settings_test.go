@@ -18,7 +18,7 @@ const showSettings = "SHOW slipstream.max_staleness; SHOW slipstream.min_lsn; SH
 func TestRequirementFollowsTheScopeOfSettings(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.exec("CREATE FUNCTION demand(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', is_local); END $$")
+	r.exec("CREATE FUNCTION require_latest(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', is_local); END $$")
 	r.publish()
 	const set, setLocal = "SET slipstream.min_lsn = 'F/0'", "SET LOCAL slipstream.min_lsn = 'F/0'"
 	for script, isRefused := range map[string]bool{
@@ -68,14 +68,14 @@ func TestRequirementFollowsTheScopeOfSettings(t *testing.T) {
 		}
 	}
 
-	// A query must itself meet the demand that it sets, so heartbeats stop only after these.
+	// A query must itself meet the requirement that it sets, so heartbeats stop only after these.
 	for script, expected := range map[string]string{
 		"SELECT set_config('slipstream.' || 'max_staleness', '0', false), 1": "!72000 I",
-		"SELECT demand(false)":                  "!72000 I",
-		"SELECT demand(true)":                   "1 I",
-		"BEGIN; SELECT demand(false); COMMIT":   "!72000 I",
-		"BEGIN; SELECT demand(true); COMMIT":    "1 I",
-		"BEGIN; SELECT demand(false); ROLLBACK": "1 I",
+		"SELECT require_latest(false)":                                       "!72000 I",
+		"SELECT require_latest(true)":                                        "1 I",
+		"BEGIN; SELECT require_latest(false); COMMIT":                        "!72000 I",
+		"BEGIN; SELECT require_latest(true); COMMIT":                         "1 I",
+		"BEGIN; SELECT require_latest(false); ROLLBACK":                      "1 I",
 	} {
 		r.isPartitioned.Store(false)
 		client := r.connect("options='-c slipstream.wait_timeout=1min'")
@@ -83,8 +83,8 @@ func TestRequirementFollowsTheScopeOfSettings(t *testing.T) {
 		r.isPartitioned.Store(true)
 		client.expect("SET slipstream.wait_timeout = 0; "+readCounter, expected)
 	}
-	r.connect().expectPipeline([]string{"SELECT demand(true)", readCounter}, "!72000 I")
-	r.connect().expect("BEGIN; SELECT demand(true); "+readCounter, "!72000 E")
+	r.connect().expectPipeline([]string{"SELECT require_latest(true)", readCounter}, "!72000 I")
+	r.connect().expect("BEGIN; SELECT require_latest(true); "+readCounter, "!72000 E")
 }
 
 func TestRequirementBeforeTheFirstQueryChoosesTheSnapshot(t *testing.T) {
