@@ -11,8 +11,11 @@ import (
 	"slipstream/internal/replica"
 )
 
+// maxConnectionLimit bounds --max-connections. Each session is a process of the store.
+const maxConnectionLimit = 20_000
+
 func newReplicaCommand() *cobra.Command {
-	config := replica.Config{ParallelRows: apply.DefaultParallelChanges}
+	config := replica.Config{ParallelRows: apply.DefaultParallelChanges, MaxConnections: gateway.DefaultMaxConnections}
 	command := &cobra.Command{
 		Use: "replica --relay ADDR[,ADDR] --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a replica: apply a relay's changes, and serve reads",
@@ -39,6 +42,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
 	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of a large transaction after which its work is saved against a crash of the store, at the cost of applying it again if it writes a row twice; 0 saves it only when the watchdog suspects a hang")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
+	flags.Var((*countValue)(&config.MaxConnections), "max-connections", "maximum number of sessions; superusers of the primary get 3 more")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
 	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
@@ -57,6 +61,9 @@ func newReplicaCommand() *cobra.Command {
 		}
 		config.Logger = log.newLogger(command)
 		primary.logger = config.Logger
+		if config.MaxConnections < 1 || config.MaxConnections > maxConnectionLimit {
+			return newUsageError("--max-connections is %d, expected 1 to %d", config.MaxConnections, maxConnectionLimit)
+		}
 		if config.PrimaryDSN, err = primary.readDSN(); err != nil {
 			return err
 		}

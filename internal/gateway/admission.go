@@ -96,8 +96,12 @@ func (l *login) checkSettings(rejected []rejectedSetting) *pgwire.Error {
 
 // checkAdmission applies the limits to an authenticated client. sessionCount includes its session.
 func (s *session) checkAdmission(sessionCount int64) bool {
-	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
-		s.abort(pgwire.NewError(pgerrcode.TooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
+	limit := s.server.config.MaxConnections
+	if s.login.policy.IsSuperuser {
+		limit += ReservedConnections
+	}
+	if sessionCount > int64(limit) {
+		s.abort(pgwire.NewError(pgerrcode.TooManyConnections, pgwire.TooManyClients+": the replica's limit is %d", limit))
 	} else if s.login.policy.RefusesConnections {
 		s.abort(pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
 	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit && !s.login.policy.IsSuperuser {

@@ -70,9 +70,18 @@ func (s *session) requestPassword(code uint32, data ...string) []byte {
 	return response
 }
 
+// makeNonce returns the random bytes of a challenge, which an authenticated router supplies.
+func (s *session) makeNonce() []byte {
+	if nonce := s.router.hello.Nonce; len(nonce) == routerlink.NonceSize {
+		return nonce
+	}
+	nonce := make([]byte, routerlink.NonceSize)
+	_, _ = rand.Read(nonce)
+	return nonce
+}
+
 func (s *session) exchangeMD5(hash string) bool {
-	salt := make([]byte, 4)
-	_, _ = rand.Read(salt)
+	salt := s.makeNonce()[:4]
 	expected := md5.Sum(append([]byte(hash), salt...))
 	response := s.requestPassword(pgwire.AuthenticationMD5, string(salt))
 	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+pgwire.Terminator)) == 1
@@ -107,7 +116,7 @@ func (s *session) exchangeSCRAM() bool {
 		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "malformed SCRAM message"))
 		return false
 	}
-	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
+	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+base64.StdEncoding.EncodeToString(s.makeNonce())
 	switch {
 	case mechanism == scramPlusMechanism && bindingFlag == 'p' && offersBinding:
 		bindingData += string(s.login.peer.ChannelBinding)

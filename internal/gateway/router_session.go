@@ -203,6 +203,8 @@ func (s *session) isPinned() bool {
 		len(r.statementsWithoutSource) > 0 || r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
 }
 
+var storageErrorCodes = []string{pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted, pgerrcode.IOError, pgerrcode.UndefinedFile, pgerrcode.DiskFull}
+
 // classifyFailure leaves the error to the client if a savepoint can revive the transaction, which a failed move would lose.
 func (s *session) classifyFailure() routerlink.Failure {
 	switch {
@@ -212,7 +214,7 @@ func (s *session) classifyFailure() routerlink.Failure {
 		return routerlink.FailureStale
 	case s.errorCode == pgerrcode.SerializationFailure:
 		return routerlink.FailureConflict
-	case s.errorCode == pgerrcode.ObjectNotInPrerequisiteState, s.router.lacksSnapshot:
+	case s.errorCode == pgerrcode.ObjectNotInPrerequisiteState, s.router.lacksSnapshot, slices.Contains(storageErrorCodes, s.errorCode):
 		return routerlink.FailureMissing
 	}
 	return routerlink.FailureNone

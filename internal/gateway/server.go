@@ -54,6 +54,9 @@ import (
 	"slipstream/internal/textfile"
 )
 
+// ReservedConnections is the number of sessions beyond Config.MaxConnections that only superusers of the primary get.
+const ReservedConnections = 3
+
 // Defaults for the zero values of Config.
 const (
 	DefaultListenAddress  = "127.0.0.1:7432"

@@ -30,6 +30,9 @@ func (e *Error) AppendResponse(output []byte, severity string) []byte {
 	return AppendMessage(output, messageType, append(fields, Terminator)...)
 }
 
+// TooManyClients starts the message for a server that is full, as in PostgreSQL.
+const TooManyClients = "sorry, too many clients already"
+
 var (
 	ErrInFailedTransaction = NewError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	ErrMalformedMessage    = NewError(pgerrcode.ProtocolViolation, "invalid message format")

@@ -54,6 +54,7 @@ type Config struct {
 	// ReaderPasswordFile enables the local role slipstream_reader, which reads every table.
 	ReaderPasswordFile string
 	MaxSnapshotAge     time.Duration
+	MaxConnections     int
 	DisableCPUPinning  bool
 	// AdminTokenFile admits operators on other machines to the endpoints of package operator.
 	AdminTokenFile string
@@ -168,7 +169,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.gateway, err = gateway.Listen(gateway.Config{
 		StoreLog:      n.server.Log(),
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
-		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
+		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: config.MaxConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
 		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(), Primary: n.newPrimaryReader(),
 	}); err != nil {

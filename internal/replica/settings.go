@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/datadir"
+	"slipstream/internal/gateway"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/serverlog"
@@ -18,7 +20,6 @@ import (
 )
 
 const (
-	maxClientConnections = 500
 	// serviceConnections covers exporters, seeding, table copies, maintenance, prefetching and the gateway's own session.
 	serviceConnections = 64 + store.MaxPrefetchSessions
 	// reservedConnections have to stay free at a client's login, however many sessions the replica has. The gateway limits the clients.
@@ -35,6 +36,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
 	// Release d656498 could prepare three for each worker that the configuration names.
 	preparedCount := max(applyConnections+2*config.MaxWorkers, apply.CountMaxSessions(0, 0)+catchUpConnections)
+	clientConnections := cmp.Or(config.MaxConnections, gateway.DefaultMaxConnections) + gateway.ReservedConnections
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// Only the replica's own sessions may write, and not one that an extension's function starts.
@@ -49,7 +51,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"hot_standby":                    "off",
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),
 		"superuser_reserved_connections": strconv.Itoa(reservedConnections),
-		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections + reservedConnections),
+		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + clientConnections + reservedConnections),
 	}
 	maps.Copy(required, serverlog.FixedSettings) // The gateway reads the store's log.
 	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -99,6 +100,8 @@ func (s *session) acquireConnection(state *sessionState) (notices []byte, err er
 			return notices, nil
 		case state == nil && isLoginRefusal(err), errors.Is(err, pgwire.ErrCanceledByUser):
 			return nil, err
+		case isReplicaFull(refusal) && (state == nil || !r.connections.hasConnections(s.pool)) && r.connections.closeOldestIdle():
+			time.Sleep(pollInterval) // The replica has to end that session first.
 		case state != nil && request.mayOpen && refusal != nil && !isConnectionLoss(refusal.Code) && r.connections.hasConnections(s.pool):
 			refusers = append(refusers, r.id)
 		default:
@@ -109,6 +112,11 @@ func (s *session) acquireConnection(state *sessionState) (notices []byte, err er
 			lastErr = err
 		}
 	}
+}
+
+// isReplicaFull tells the replica's limit from that of a role or the database, which the router must not help a client around.
+func isReplicaFull(refusal *pgwire.Error) bool {
+	return refusal != nil && refusal.Code == pgerrcode.TooManyConnections && strings.HasPrefix(refusal.Message, pgwire.TooManyClients)
 }
 
 // waitForClaim returns an idle connection, or nil for a slot.

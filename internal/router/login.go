@@ -1,7 +1,9 @@
 package router
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net"
@@ -57,7 +59,7 @@ func (s *session) logIn() error {
 	switch clientCount := server.clientCount.Add(1); {
 	case clientCount > int64(server.config.MaxClients):
 		server.metrics.refusedClients.Inc()
-		return pgwire.NewError(pgerrcode.TooManyConnections, "sorry, too many clients already: the router's limit is %d", server.config.MaxClients)
+		return pgwire.NewError(pgerrcode.TooManyConnections, pgwire.TooManyClients+": the router's limit is %d", server.config.MaxClients)
 	case server.certificate != nil && !s.peer.UsesTLS() && !s.peer.Address.IsLoopback():
 		return pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "the router requires TLS for clients on other hosts")
 	}
@@ -92,7 +94,7 @@ func (s *session) logIn() error {
 	return s.socket.SetDeadline(time.Time{})
 }
 
-// authenticate relays the password exchange. Another replica can take over until the client has received a request.
+// authenticate relays the password exchange. Another replica can take over at any step.
 func (s *session) authenticate(parameters map[string]string) (routerlink.Grant, error) {
 	ctx, cancel := context.WithTimeout(s.server.stopped, pgwire.HandshakeTimeout)
 	defer cancel()
@@ -100,22 +102,23 @@ func (s *session) authenticate(parameters map[string]string) (routerlink.Grant, 
 		return routerlink.Grant{}, pgwire.NewError(pgerrcode.TooManyConnections, "the router has %d logins in progress", maxAuthentications)
 	}
 	defer s.server.authentications.Release(1)
+	exchange := passwordExchange{client: s.client,
+		hello: routerlink.Hello{Purpose: routerlink.PurposeAuthenticate, Client: s.peer, Nonce: make([]byte, routerlink.NonceSize)}}
+	_, _ = rand.Read(exchange.hello.Nonce)
 	var lastErr error
-	for deadline := time.Now().Add(s.server.config.ConnectTimeout); ; {
+	for deadline := time.Now().Add(s.server.config.ConnectTimeout); ctx.Err() == nil; {
 		r, err := s.chooseReplica(deadline, lastErr)
 		if err != nil {
 			return routerlink.Grant{}, err
 		}
-		grant, hasAsked, err := s.relayAuthentication(ctx, r, parameters)
-		if err == nil || isLoginRefusal(err) {
+		grant, err := s.server.relayPasswordExchange(ctx, r, parameters, &exchange)
+		if err == nil || exchange.hasClientFailed || isLoginRefusal(err) {
 			return grant, err
-		}
-		if hasAsked {
-			return grant, pgwire.NewError(pgerrcode.CannotConnectNow, "replica %s has failed during the authentication: %v", r.address, err)
 		}
 		lastErr = err
 		s.routing.Exclude(r.id)
 	}
+	return routerlink.Grant{}, s.explainUnavailability(lastErr)
 }
 
 // isLoginRefusal reports whether err is a decision about the client, and not a fault or the load of one replica.
@@ -124,40 +127,59 @@ func isLoginRefusal(err error) bool {
 	return refusal != nil && refusal.Code != pgerrcode.TooManyConnections && !isConnectionLoss(refusal.Code)
 }
 
-func (s *session) relayAuthentication(ctx context.Context, r *replica, parameters map[string]string) (grant routerlink.Grant, hasAsked bool, err error) {
+// passwordExchange records a client's authentication, so that it can be repeated.
+type passwordExchange struct {
+	client net.Conn
+	hello  routerlink.Hello
+	// challenges are the messages that the client has received. Each has an element of responses, which is nil if none was due.
+	challenges, responses [][]byte
+	hasClientFailed       bool
+}
+
+// getResponse returns the client's response to the challenge with the given index.
+func (e *passwordExchange) getResponse(index int, challenge []byte) (response []byte, err error) {
+	if index < len(e.challenges) {
+		if !bytes.Equal(challenge, e.challenges[index]) {
+			return nil, errors.New("the replica that began the authentication has failed, and another one asks for a different proof")
+		}
+		return e.responses[index], nil
+	}
+	fields := pgwire.FieldReader{Rest: challenge[pgwire.HeaderSize:]}
+	if _, err = e.client.Write(challenge); err == nil && challenge[0] == 'R' && fields.ReadInt32() != pgwire.AuthenticationSASLFinal {
+		response, err = pgwire.ReadPasswordResponse(e.client)
+		response = pgwire.AppendMessage(nil, 'p', string(response))
+	}
+	e.challenges, e.responses, e.hasClientFailed = append(e.challenges, bytes.Clone(challenge)), append(e.responses, response), err != nil
+	return response, err
+}
+
+// relayPasswordExchange gives up when the replica stops answering.
+func (s *server) relayPasswordExchange(ctx context.Context, r *replica, parameters map[string]string, e *passwordExchange) (routerlink.Grant, error) {
+	var grant routerlink.Grant
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stopWatching := context.AfterFunc(r.getAnsweringContext(), cancel)
-	defer stopWatching()
-	c, err := s.server.dialReplica(ctx, r, parameters, routerlink.Hello{Purpose: routerlink.PurposeAuthenticate, Client: s.peer})
+	defer context.AfterFunc(r.getAnsweringContext(), cancel)()
+	c, err := s.dialReplica(ctx, r, parameters, e.hello)
 	if err != nil {
-		return grant, false, err
+		return grant, err
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	for {
+	for index := 0; ; index++ {
 		message, err := c.readHandshakeMessage()
+		switch {
+		case err != nil:
+			return grant, err
+		case message[0] == routerlink.TypeGrant && index < len(e.challenges):
+			return grant, errors.New("the replica that began the authentication has failed, and another one asks for no password")
+		case message[0] == routerlink.TypeGrant:
+			err := json.Unmarshal(message[pgwire.HeaderSize:], &grant)
+			return grant, err
+		}
+		response, err := e.getResponse(index, message)
 		if err != nil {
-			return grant, hasAsked, err
+			return grant, err
 		}
-		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
-		if message[0] == routerlink.TypeGrant {
-			return grant, hasAsked, json.Unmarshal(fields.Rest, &grant)
-		}
-		stopWatching()
-		hasAsked = true
-		if _, err := s.client.Write(message); err != nil {
-			return grant, true, err
-		}
-		if message[0] != 'R' || fields.ReadInt32() == pgwire.AuthenticationSASLFinal {
-			continue
-		}
-		response, err := pgwire.ReadPasswordResponse(s.client)
-		if err == nil {
-			_, err = c.conn.Write(pgwire.AppendMessage(nil, 'p', string(response)))
-		}
-		if err != nil {
-			return grant, true, err
-		}
+		_, _ = c.conn.Write(response) // A failed write shows as a failed read.
 	}
 }

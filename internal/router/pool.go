@@ -229,6 +229,15 @@ func (s *connectionSet) trimPool(p *pool) {
 	s.grantSlots()
 }
 
+// closeOldestIdle reports whether there was an idle connection.
+func (s *connectionSet) closeOldestIdle() (hasClosed bool) {
+	s.closeIdle(func(*connection) (isFirst bool) {
+		isFirst, hasClosed = !hasClosed, true
+		return isFirst
+	})
+	return hasClosed
+}
+
 // closeIdle calls shouldClose under the mutex.
 func (s *connectionSet) closeIdle(shouldClose func(*connection) bool) {
 	s.mutex.Lock()

@@ -56,6 +56,12 @@ func TestPromisesHoldAcrossRestoreAndReturnOfPrimary(t *testing.T) {
 	})
 }
 
+func TestPromisesHoldThroughRouters(t *testing.T) {
+	allowParallelRun(t)
+	runChaos(t, chaos.Options{Source: "auto", Seed: 6, FaultCount: 7, RouterCount: 1,
+		Kinds: []string{"router-*", "replica-kill", "replica-pause", "replica-partition", "store-kill"}})
+}
+
 // runChaos judges no delay if options.RecoveryTimeout is set.
 func runChaos(t *testing.T, options chaos.Options) {
 	if runtime.NumCPU() < minSharedCPUCount {

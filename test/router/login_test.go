@@ -74,7 +74,8 @@ func TestLoginsThroughRouter(t *testing.T) {
 		c := f.connect(t, "user=trusted", "password=wrong")
 		f.useOnly(t, 1)
 		c.expect("SHOW role", "!28P01 closed")
-	}}, namedTest{"client address", testClientAddress}, namedTest{"limits", testConnectionLimits},
+	}}, namedTest{"fault during the exchange", testFaultDuringAuthentication},
+		namedTest{"client address", testClientAddress}, namedTest{"limits", testConnectionLimits},
 		namedTest{"password change", testPasswordChangeAndRevocation}, namedTest{"token", testWrongToken})
 }
 
@@ -82,6 +83,61 @@ func (f *fleet) readSecret(t *testing.T, name string) string {
 	secret, err := os.ReadFile(filepath.Join(f.Directory, "control", name))
 	testsupport.RequireNoError(t, err)
 	return strings.TrimSpace(string(secret))
+}
+
+// TestFullReplica has a router whose pool is larger than the replicas' limit.
+func TestFullReplica(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, clustertest.Options{ReplicaArguments: []string{"--max-connections", "2"}})
+	f.useOnly(t, 0)
+	store := f.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the sessions of the readiness checks have ended", func() bool {
+		return pgtest.QueryValue[bool](t, store, "SELECT count(*) = 0 FROM pg_stat_activity WHERE usename = 'postgres'")
+	})
+	first, second := f.connect(t), f.connect(t)
+	first.expect("BEGIN", "T")
+	second.expect("BEGIN", "T")
+	f.expectLoginError(t, "53300")
+	clustertest.Connect(t, f.Replicas[0].DSN()) // A superuser gets a reserved session.
+
+	first.expect("COMMIT", "I")
+	second.expect("COMMIT", "I")
+	// The router replaces one of its idle connections, and then shares the others.
+	for _, c := range []*client{f.connect(t), f.connect(t), first, second} {
+		c.expect("SELECT 1", "1 I")
+	}
+}
+
+// interceptedConn calls beforeWrite before each write.
+type interceptedConn struct {
+	net.Conn
+	beforeWrite func()
+}
+
+func (c interceptedConn) Write(data []byte) (int, error) {
+	c.beforeWrite()
+	return c.Conn.Write(data)
+}
+
+// testFaultDuringAuthentication changes the replica before each of the client's messages.
+func testFaultDuringAuthentication(t *testing.T, f *fleet) {
+	for _, role := range []string{"app", "legacy"} {
+		config, err := pgx.ParseConfig(f.getDSN("user=" + role))
+		testsupport.RequireNoError(t, err)
+		replica, isConnected := 0, false
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := (&net.Dialer{}).DialContext(ctx, network, address)
+			return interceptedConn{conn, func() {
+				if replica = 1 - replica; !isConnected {
+					f.useOnly(t, replica)
+				}
+			}}, err
+		}
+		conn, err := pgx.ConnectConfig(t.Context(), config)
+		testsupport.RequireNoError(t, err)
+		isConnected = true
+		testsupport.RequireNoError(t, conn.Close(t.Context()))
+	}
 }
 
 func testClientAddress(t *testing.T, f *fleet) {

@@ -82,7 +82,7 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	d.Cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: directory, Executable: executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
 		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: storeMedium,
-		PrimarySettings: primarySettings, StoreSettings: storeSettings,
+		PrimarySettings: primarySettings, StoreSettings: storeSettings, RouterCount: options.RouterCount,
 		PreparePrimary: func(ctx context.Context, dsn string) error { return recording.preparePrimary(ctx, dsn, false) },
 		ConfigureNode:  d.newNodeConfigurer(&linkError),
 	})
@@ -112,6 +112,13 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 	}
 	return func(config *cluster.NodeConfig) {
 		config.Environment = append(config.Environment, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+		if config.Role == cluster.RoleRouter { // Discovery would bypass the links.
+			config.RelayAddresses, config.Arguments = nil, []string{"--pool-size", routerPoolSize, "--connect-timeout", "20s"}
+			for index, address := range config.ReplicaAddresses {
+				config.ReplicaAddresses[index] = addLink(config.Name, formatNodeName(cluster.RoleReplica, index), address)
+			}
+			return
+		}
 		dsn, err := url.Parse(config.PrimaryDSN)
 		if err != nil {
 			*failure = errors.Join(*failure, errors.New("the primary's DSN is not a URL"))

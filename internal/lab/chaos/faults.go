@@ -79,7 +79,7 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-failover", role: rolePrimary, inject: failOver, needsStandby: true, losesData: true},
 	{name: "primary-restore", role: rolePrimary, inject: restorePrimary, needsStandby: true, losesData: true},
 	{name: "primary-return", role: rolePrimary, inject: returnFormerPrimary, needsStandby: true, isExclusive: true},
-}, listCrashPointFaults(), listMemoryFaults())
+}, listCrashPointFaults(), listMemoryFaults(), routerFaultKinds)
 
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{

@@ -121,7 +121,7 @@ func (r *reader) read(parent context.Context, request readRequest) checker.Read 
 	if err == nil {
 		err = r.sendQueries(ctx, conn, request, &read)
 	}
-	read.End, read.Failure = r.recorder.now(), describeFailure(err)
+	read.Session, read.End, read.Failure = r.number, r.recorder.now(), describeFailure(err)
 	r.rollBack(ctx)
 	if parent.Err() == nil {
 		r.recorder.record(checker.Event{Read: &read})

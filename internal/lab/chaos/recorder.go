@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -77,7 +78,11 @@ type session struct {
 	// parameters are added to the startup message.
 	parameters map[string]string
 	conn       *pgx.Conn
+	// number is unique to conn.
+	number int64
 }
+
+var connectionCount atomic.Int64
 
 func (s *session) connect(ctx context.Context) (*pgx.Conn, error) {
 	if s.conn != nil && !s.conn.IsClosed() {
@@ -90,6 +95,7 @@ func (s *session) connect(ctx context.Context) (*pgx.Conn, error) {
 	config.ConnectTimeout = connectTimeout
 	config.RuntimeParams["application_name"] = applicationName
 	maps.Copy(config.RuntimeParams, s.parameters)
+	s.number = connectionCount.Add(1)
 	s.conn, err = pgx.ConnectConfig(ctx, config)
 	return s.conn, err
 }

@@ -49,6 +49,9 @@ func createRecording(historyPath string, options Options) (*recording, error) {
 	for index := range options.ReplicaCount {
 		run.Replicas = append(run.Replicas, formatNodeName(cluster.RoleReplica, index))
 	}
+	for index := range options.RouterCount {
+		run.Routers = append(run.Routers, formatNodeName(cluster.RoleRouter, index))
+	}
 	recorder, err := createRecorder(historyPath, run)
 	if err != nil {
 		return nil, err
@@ -154,6 +157,7 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 			})
 		}
 	}
+	r.startRoutedReaders(observerContext, manifest.Routers[:r.options.RouterCount])
 	if r.freight != nil {
 		r.writers.Go(func() { r.freight.runBookings(writerContext, r.primaryDSN) })
 		r.writers.Go(func() { r.freight.runRebills(writerContext, r.primaryDSN) })

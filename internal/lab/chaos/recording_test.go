@@ -98,7 +98,7 @@ func waitForWholeWorkload(t *testing.T, recording *recording) {
 
 func TestScheduleIsSeededAndCoversEveryKind(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true, HasStandby: true, StoreMedium: storefiles.Memory, Freight: &FreightOptions{}}
+	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, RouterCount: 2, FaultCount: 500, MaxFaultDuration: time.Second, Tmpfs: true, HasStandby: true, StoreMedium: storefiles.Memory, Freight: &FreightOptions{}}
 	first, err := buildSchedule(options)
 	if err != nil {
 		t.Fatal(err)

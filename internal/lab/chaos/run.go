@@ -50,6 +50,8 @@ type Options struct {
 	Executable, PostgresBinDirectory, Source string
 	RelayCount, ReplicaCount, BasePort       int
 	FaultCount                               int
+	// RouterCount adds routers, their readers and their faults.
+	RouterCount int
 	// FollowingRelayCount of the relays follow the others. Every second replica then lists only those.
 	FollowingRelayCount int
 	// HasStandby gives the primary a physical standby, which promotions and restores need.
@@ -104,6 +106,9 @@ func (o Options) startRecording() (*recording, error) {
 	}
 	if o.FollowingRelayCount < 0 || o.FollowingRelayCount >= o.RelayCount {
 		return nil, fmt.Errorf("the count of following relays is %d, expected 0 to %d", o.FollowingRelayCount, o.RelayCount-1)
+	}
+	if o.RouterCount < 0 || o.RouterCount > 0 && o.PreviousExecutable != "" {
+		return nil, fmt.Errorf("the router count is %d, but must not be negative, and must be 0 with a previous release", o.RouterCount)
 	}
 	if o.JobRowCount != 0 && o.JobRowCount < minJobRowCount {
 		return nil, fmt.Errorf("the row count of jobs is %d, expected 0 or at least %d", o.JobRowCount, minJobRowCount)

@@ -49,13 +49,13 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		for index := range faultKinds {
 			kind := &faultKinds[index]
 			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == storefiles.Memory || !kind.needsMemory) &&
-				(options.HasStandby || !kind.needsStandby)
+				(options.HasStandby || !kind.needsStandby) && (options.RouterCount > 0 || kind.role != cluster.RoleRouter)
 			if matches, _ := path.Match(pattern, kind.name); matches && isPossible {
 				selected = append(selected, kind)
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, the faults of routers need --routers, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil
@@ -112,6 +112,9 @@ func buildSchedule(options Options) ([]round, error) {
 			}
 		}
 		switch shape := random.IntN(10); {
+		case options.RouterCount > 0 && random.IntN(2) == 0: // A router has to hide the fault of a single replica.
+			add(cluster.RoleReplica, formatNodeName(cluster.RoleReplica, random.IntN(options.ReplicaCount)))
+			addEach(cluster.RoleRouter, options.RouterCount, 0.25)
 		case shape < 3:
 			addEach(cluster.RoleReplica, options.ReplicaCount, 1)
 		case shape < 5:

@@ -16,6 +16,9 @@ const (
 	Liveness      Promise = "P3"
 	Freshness     Promise = "P4"
 	PrimarySafety Promise = "P5"
+	// Routing and SessionIsolation are the promises of a router.
+	Routing          Promise = "R1"
+	SessionIsolation Promise = "R2"
 	// ReadErrors is the promise that a read fails only for a documented reason.
 	ReadErrors Promise = "errors"
 )
@@ -64,6 +67,8 @@ func Check(recorded *History) (*Report, error) {
 		checkPrimarySafety(history, episodes),
 		checkSlots(history, episodes, report),
 		checkFreight(history),
+		checkRouterSessions(recorded, history),
+		checkRouterAvailability(history, episodes),
 		checkOutages(history, episodes, report),
 	)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })
@@ -94,6 +99,11 @@ func validateHistory(history *History, oracle *oracle) error {
 		}
 		if history.Run.JobRowCount > 0 && len(history.listJobReads(node)) == 0 {
 			return fmt.Errorf("%s answered no read of the jobs' tables", node)
+		}
+	}
+	for _, node := range history.Run.Routers {
+		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && read.IsPlain && read.Failure == nil }) {
+			return fmt.Errorf("%s answered no plain read", node)
 		}
 	}
 	return validateFreight(history)

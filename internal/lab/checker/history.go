@@ -42,6 +42,7 @@ type Run struct {
 	StartedAt     time.Time    `json:"started_at"` // wall clock at Time 0
 	Relays        []string     `json:"relays"`
 	Replicas      []string     `json:"replicas"`
+	Routers       []string     `json:"routers,omitempty"`
 	Freight       *FreightLoad `json:"freight,omitempty"`
 	// Upstreams lists the relays of each following relay, and of each replica that does not list every relay.
 	Upstreams map[string][]string `json:"upstreams,omitempty"`
@@ -103,6 +104,11 @@ type Read struct {
 	Node  string `json:"node"`
 	Start Time   `json:"start"`
 	End   Time   `json:"end"`
+	// Session numbers the client's connection. SessionSetting is the number that a plain read has found in its session's setting.
+	Session        int64 `json:"session,omitempty"`
+	SessionSetting int64 `json:"session_setting,omitempty"`
+	// IsPlain marks a single statement, with the default freshness requirement, whose faults a router has to hide.
+	IsPlain bool `json:"is_plain,omitempty"`
 	// HasDDLTables is set if the read asked for a relation whose definition the workload changes.
 	HasDDLTables bool `json:"has_ddl_tables,omitempty"`
 	// MaxStaleness is the demanded slipstream.max_staleness; 0 means off, and 1 ns a requirement of 0.

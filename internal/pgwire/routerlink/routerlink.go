@@ -39,6 +39,9 @@ const (
 	TypeExternalEffect = 'x'
 )
 
+// NonceSize is the length of Hello.Nonce.
+const NonceSize = 18
+
 // CodeHistoryLost is the SQLSTATE that answers an Attach whose position the replica cannot find in the primary's history.
 const CodeHistoryLost = "08007"
 
@@ -61,6 +64,8 @@ type Hello struct {
 	// Client is the router's client, to which the replica applies its rules.
 	Client pgwire.Peer `json:"client,omitzero"`
 	Ticket []byte      `json:"ticket,omitempty"`
+	// Nonce is the random part of the password challenge, for PurposeAuthenticate. With it another replica can repeat the exchange.
+	Nonce []byte `json:"nonce,omitempty"`
 	// AdminURL is the router's own, for PurposeMonitor.
 	AdminURL string `json:"admin_url,omitempty"`
 }
