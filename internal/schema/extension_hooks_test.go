@@ -71,6 +71,16 @@ func TestTablesThatAPreloadedExtensionManagesAreRefused(t *testing.T) {
 	p.checkSameResult("SELECT id::text FROM plain")
 }
 
+func TestRoleThatCannotReadThePreloadedLibrariesFindsManagedTables(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `CREATE EXTENSION pg_trgm; LOAD 'pg_trgm'; CREATE ROLE service; CREATE SCHEMA chunks; ALTER EXTENSION pg_trgm ADD SCHEMA chunks;
+		CREATE TABLE chunks.secret (relation regclass); ALTER EXTENSION pg_trgm ADD TABLE chunks.secret; CREATE TABLE chunks.chunk (id int PRIMARY KEY)`)
+	p.exec("SET ROLE service")
+	if actual := p.listTablesWithCause(capture.CauseManaged); !slices.Equal(actual, []string{"chunks.chunk"}) {
+		t.Errorf("the managed tables are %q, expected chunks.chunk", actual)
+	}
+}
+
 func TestManagedTablesChangeWithoutTriggersAndWithoutASeed(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, hookingFixture+"CREATE TABLE reading (id int PRIMARY KEY, amount int DEFAULT 1)")

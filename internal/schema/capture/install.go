@@ -14,15 +14,31 @@ import (
 //go:embed sql
 var sqlFiles embed.FS
 
+// readSQL returns scripts that need none of the installed functions in place of a query.
 func readSQL(names ...string) string {
+	return expandSQL(names, readExtensionSQL("managed_tables"), readExtensionSQL("convertible_table"))
+}
+
+// readInstallationSQL keeps the queries about extensions out of the plans of eligibility.sql, which each command executes several times.
+func readInstallationSQL() string {
+	return expandSQL(primaryScripts, "SELECT * FROM slipstream.list_managed_relations($1)", "slipstream.is_convertible_table(c.oid)")
+}
+
+func readExtensionSQL(name string) string {
+	passive := strings.NewReplacer("/* passive extensions */", script.Read(sqlFiles, "passive_extensions"))
+	return passive.Replace(strings.ReplaceAll(script.Read(sqlFiles, name), "/* hooking extensions */", script.Read(sqlFiles, "hooking_extensions")))
+}
+
+func expandSQL(names []string, managedTables, isConvertibleTable string) string {
 	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
 	eligibility := script.Read(sqlFiles, "eligibility")
 	expanded := strings.NewReplacer("/* eligibility query */", eligibility,
 		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
-		"/* managed tables query */", script.Read(sqlFiles, "managed_tables"),
-		"/* is convertible table */", script.Read(sqlFiles, "convertible_table"),
+		"/* managed tables */", managedTables, "/* is convertible table */", isConvertibleTable,
+		"/* managed tables query */", readExtensionSQL("managed_tables"), "/* hooking extensions */", readExtensionSQL("hooking_extensions"),
+		"/* convertible table condition */", readExtensionSQL("convertible_table"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
@@ -46,7 +62,7 @@ var primaryScripts = []string{
 // event triggers on the primary. It runs in one transaction, and leaves transaction-local settings behind.
 func InstallSQL() string {
 	return "SET LOCAL check_function_bodies = off;\nSET LOCAL search_path = pg_catalog, pg_temp;\nSET LOCAL quote_all_identifiers = off;\n" +
-		"SET LOCAL slipstream.is_own_command = on;\n" + expandInstallation(readSQL(primaryScripts...))
+		"SET LOCAL slipstream.is_own_command = on;\n" + expandInstallation(readInstallationSQL())
 }
 
 // UninstallSQL returns the idempotent script that undoes InstallSQL, except that it leaves the schema.

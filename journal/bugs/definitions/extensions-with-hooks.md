@@ -16,6 +16,9 @@ A replica returned 24 of a hypertable's 72 rows, because compressed chunks are e
 
 The query has to run before set-up, so it cannot use PL/pgSQL. `ts_stat` runs the computed queries, because `query_to_xml` needs libxml.
 
+Inlined in `eligibility.sql`, it raised the CPU time of a `CREATE TABLE` from 16 to 21 ms without any such extension. The installed functions therefore call it only
+after a short test, which costs 0.45 ms for each such command.
+
 The primary decides, not each store. A store that preloads the library would still lack the extension's state, whose `regclass` values are OIDs of the primary,
 and the chunks would have to be published and altered. An operator whose stores do run the extension says so with `slipstream_capture.passive_extensions`.
 

@@ -34,7 +34,7 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
 FROM (SELECT coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
     publisher(role_name)
 CROSS JOIN pg_catalog.pg_class c
-LEFT JOIN (/* managed tables query */) managed ON managed.oid = c.oid
+LEFT JOIN (/* managed tables */) managed ON managed.oid = c.oid
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE
         WHEN NOT i.indimmediate THEN ARRAY['unusable_key', 'its primary key is deferrable']

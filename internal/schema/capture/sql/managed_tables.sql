@@ -1,26 +1,8 @@
 -- Those of the relations in $1 that an extension manages through hooks, with its name. A store lacks the hooks, so it could not give
--- the primary's answers from their heaps. An extension has hooks if the primary preloads its library. It manages the relations that
--- it refers to or that depend on it, except its own members, and their descendants. This is a plain query, like eligibility.sql.
-WITH RECURSIVE passive(names) AS MATERIALIZED (
-    -- These leave a query's result to PostgreSQL. The operator can name further ones.
-    SELECT '{auto_explain,pg_cron,pg_hint_plan,pg_ivm,pg_partman,pg_repack,pg_squeeze,pg_stat_statements,pg_tde,pgaudit,pglogical,
-        postgis,postgis_raster,postgis_topology,vector}'::text[]
-        || regexp_split_to_array(current_setting('slipstream_capture.passive_extensions', true), '[\s,]+')),
-library(name) AS MATERIALIZED (
-    SELECT name FROM passive, regexp_split_to_table(concat_ws(',', CASE WHEN pg_catalog.pg_has_role('pg_read_all_settings', 'USAGE')
-            THEN concat_ws(',', current_setting('shared_preload_libraries'), current_setting('session_preload_libraries'))
-            -- Other roles see which libraries are loaded only by their parameters.
-            ELSE (SELECT string_agg(DISTINCT substring(name FROM '^(.*?)\.'), ',') FROM pg_catalog.pg_settings) END,
-            (SELECT string_agg(substring(setting FROM '^session_preload_libraries=(.*)'), ',')
-                FROM pg_catalog.pg_db_role_setting, unnest(setconfig) setting)), ',') path,
-        regexp_replace(btrim(path, E' \t"'), '^.*/|\.so$', '', 'g') name
-    WHERE name <> '' AND name <> ALL (names)),
-hooking AS MATERIALIZED (
-    SELECT e.oid, extname FROM pg_catalog.pg_extension e, passive
-    WHERE EXISTS (TABLE library) AND e.oid >= 16384 AND extname <> ALL (names) AND (extname IN (TABLE library) OR EXISTS (
-        SELECT FROM (SELECT * FROM pg_catalog.pg_depend WHERE refclassid = e.tableoid AND refobjid = e.oid OFFSET 0) d
-        WHERE classid = 'pg_catalog.pg_proc'::regclass AND deptype = 'e'
-          AND (SELECT regexp_replace(probin, '^.*/|\.so$', '', 'g') FROM pg_catalog.pg_proc WHERE oid = objid) IN (TABLE library)))),
+-- the primary's answers from their heaps. An extension with hooks manages the relations that it refers to or that depend on it,
+-- except its own members, and their descendants. This is a plain query, like eligibility.sql.
+WITH RECURSIVE passive(names) AS MATERIALIZED (/* passive extensions */),
+hooking AS MATERIALIZED (/* hooking extensions */),
 member AS MATERIALIZED (
     SELECT extname, classid, objid FROM hooking e, LATERAL (SELECT * FROM pg_catalog.pg_depend
         WHERE refclassid = 'pg_catalog.pg_extension'::regclass AND refobjid = e.oid AND deptype = 'e' OFFSET 0) d),

@@ -1,8 +1,19 @@
 -- An extension can create relations without an event trigger, and alter those that it manages. An audit then describes them.
 
-CREATE OR REPLACE FUNCTION slipstream.list_managed_relations(oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.list_managed_relations(oid[]) RETURNS TABLE (oid oid, extension_name text) LANGUAGE plpgsql STABLE ROWS 1 AS $$
+#variable_conflict use_column
 BEGIN
-    RETURN ARRAY(SELECT oid FROM (/* managed tables query */) m);
+    IF EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND oid <> 2) OR EXISTS (/* hooking extensions */) THEN
+        RETURN QUERY /* managed tables query */;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_convertible_table(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb') THEN
+        RETURN false;
+    END IF;
+    RETURN (SELECT /* convertible table condition */ FROM pg_class c WHERE c.oid = table_oid);
 END $$;
 
 -- Whether an audit has seen the relation, or none has run. Otherwise replicas can lack it, so a relay must not publish it by itself.
@@ -41,8 +52,8 @@ DECLARE
     written oid[] := slipstream.filter_relations(ARRAY(
         SELECT (entry ->> CASE entry ->> 'class' WHEN 'policy' THEN 'parent' ELSE 'oid' END)::oid FROM unnest(recent_rows) entry
         WHERE entry ->> 'class' IN ('relation', 'column', 'link', 'policy')), 'rpvmfS');
-    managed oid[] := slipstream.list_managed_relations(ARRAY(
-        SELECT unnest(written) UNION SELECT prrelid FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */)));
+    managed oid[] := ARRAY(SELECT oid FROM slipstream.list_managed_relations(ARRAY(
+        SELECT unnest(written) UNION SELECT prrelid FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */))));
 BEGIN
     RETURN ARRAY( -- A new relation can come with its schema.
         SELECT jsonb_set(entry, '{definition,creation}', jsonb_build_array(creation || '{"mode": "observe"}')) FROM unnest(recent_rows) entry,

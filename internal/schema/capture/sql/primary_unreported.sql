@@ -35,7 +35,7 @@ BEGIN
             WHEN slipstream.is_published_in_snapshot(c.oid) OR relkind = 'm' AND relreplident <> 'd' AND tag NOT LIKE 'ALTER %' THEN false
             WHEN age(creation.xmin) > (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state) THEN false
             WHEN slipstream.is_extension_member('pg_class', c.oid) THEN false
-            WHEN NOT slipstream.is_own(creation.xmin) OR slipstream.list_managed_relations(ARRAY[c.oid]) <> '{}' THEN true
+            WHEN NOT slipstream.is_own(creation.xmin) OR EXISTS (SELECT FROM slipstream.list_managed_relations(ARRAY[c.oid])) THEN true
             ELSE NOT EXISTS (SELECT FROM (
                     SELECT xmin, xmax, cmin FROM pg_index WHERE indrelid = c.oid AND indisvalid
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_policy WHERE polrelid = c.oid
