@@ -204,7 +204,7 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 	if state, err := readAuditState(ctx, r.conn); err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
-	// A removed comment keeps its description, and foreignKeysSub is no comment.
+	// A removed comment keeps its description, and constraintListSub is no comment.
 	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
 		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')
 		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`, inventory.ListedClass, inventory.Keys)

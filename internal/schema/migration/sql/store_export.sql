@@ -28,6 +28,11 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
             FROM pg_type t LEFT JOIN pg_range ON rngtypid = t.oid WHERE t.oid = o.store_oid)
         WHEN o.class = 'check' THEN jsonb_build_object('check',
             substring(slipstream.get_create_statement('function', to_regproc('slipstream.check_' || o.oid::text)) FROM '\nRETURN (.*)$'))
+        WHEN o.class = 'comment' AND o.sub = -1 THEN (
+            SELECT jsonb_build_object('constraints', jsonb_agg(described || jsonb_strip_nulls(jsonb_build_object('check', (
+                SELECT slipstream.deparse_expression(conbin, conrelid) FROM pg_constraint
+                WHERE conrelid = p.store_oid AND contypid = 0 AND conname = (described ->> 'name')::name))) ORDER BY n))
+            FROM jsonb_array_elements(o.definition -> 'constraints') WITH ORDINALITY c(described, n))
         WHEN o.class = 'policy' THEN (
             SELECT jsonb_build_object('using', slipstream.deparse_expression(polqual, polrelid), 'check', slipstream.deparse_expression(polwithcheck, polrelid))
             FROM pg_policy WHERE polrelid = p.store_oid AND polname = (o.definition ->> 'name')::name)

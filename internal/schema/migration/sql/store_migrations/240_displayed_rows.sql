@@ -30,9 +30,7 @@ DECLARE
     edit text[];
 BEGIN
     FOREACH edit SLICE 1 IN ARRAY ARRAY[
-        -- The store has a domain's NOT NULL as a CHECK, and no attnotnull for a virtual column or for a constraint that is NOT VALID.
-        ['information_schema.columns', 't.typnotnull',
-            $e$(t.typnotnull OR EXISTS (SELECT FROM pg_constraint k WHERE k.contypid = t.oid AND k.conname = ' not null' OFFSET 0))$e$],
+        -- The store has no attnotnull for a virtual column or for a constraint that is NOT VALID.
         ['information_schema.columns', 'a.attnotnull',
             $e$(a.attnotnull OR EXISTS (SELECT FROM pg_constraint k WHERE k.conrelid = a.attrelid AND k.contype = 'n' AND k.conkey[1] = a.attnum OFFSET 0))$e$],
         -- The referenced constraint has no index while that is being built.
