@@ -24,7 +24,8 @@ const (
 
 // metadataQueries are what tools read about tables.
 var metadataQueries = []string{
-	"SELECT * FROM information_schema.columns WHERE table_schema !~ " + userSchemaPattern,
+	// A view of a materialized view counts as updatable on a replica.
+	"SELECT to_jsonb(c) - 'is_updatable' FROM information_schema.columns c WHERE table_schema !~ " + userSchemaPattern,
 	"SELECT * FROM information_schema.sequences WHERE sequence_schema !~ " + userSchemaPattern,
 	"SELECT * FROM information_schema.table_constraints WHERE " + namedConstraintSQL,
 	"SELECT * FROM information_schema.key_column_usage WHERE " + namedConstraintSQL,
