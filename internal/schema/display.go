@@ -71,7 +71,7 @@ func (r *reconciler) prepareDisplay(ctx context.Context) error {
 		return nil
 	}
 	referencing, err := r.withdrawForeignKeys(ctx, restructured)
-	r.redisplayed = append(r.redisplayed, referencing...)
+	r.redisplayed = slices.Concat(r.redisplayed, restructured, referencing)
 	return err
 }
 
@@ -99,30 +99,36 @@ func (r *reconciler) clearDisplayedFlags(ctx context.Context, tableOIDs ...uint3
 		return nil
 	}
 	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT slipstream.clear_displayed_flags($1)", tableOIDs)
-	r.redisplayed = append(r.redisplayed, ids...)
+	r.unflagged = append(r.unflagged, ids...)
 	return err
 }
 
 // updateDisplay follows the step that stores the descriptions. FinishSeed does it for a seed, whose indexes do not exist before.
 func (r *reconciler) updateDisplay(ctx context.Context) error {
-	ids, droppedOIDs := slices.AppendSeq(r.redisplayed, maps.Keys(r.tables)), []uint32{}
+	ids, droppedOIDs := r.redisplayed, []uint32{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
 		switch {
-		case isConstraintList(o.ObjectKey):
-			ids = append(ids, o.OID)
-		case o.Class == description.ClassRelation && o.isDropped:
+		case isConstraintList(o.ObjectKey), o.Class == description.ClassIndex:
+			ids = append(ids, o.parent)
+		case o.Class == description.ClassColumn && (o.Default != "" || o.previous != nil && o.previous.Default != "") && o.isColumnAltered():
+			ids = append(ids, o.parent)
+		case o.Class != description.ClassRelation:
+		case o.isDropped:
 			droppedOIDs = append(droppedOIDs, o.storeOID)
-		case o.Class == description.ClassRelation && o.received["ownedBy"] != nil:
+		case o.received["ownedBy"] != nil:
 			if ids = append(ids, o.OwnedBy[:min(len(o.OwnedBy), 1)]...); o.previous != nil {
 				ids = append(ids, o.previous.OwnedBy[:min(len(o.previous.OwnedBy), 1)]...)
 			}
+		case o.previous == nil || o.Schema != o.previous.Schema || o.Kind != o.previous.Kind:
+			ids = append(ids, o.OID)
 		}
 	}
-	if r.isSeeding || len(ids)+len(droppedOIDs) == 0 {
+	if r.isSeeding || len(ids)+len(droppedOIDs)+len(r.unflagged) == 0 {
 		return nil
 	}
-	_, err := r.conn.Exec(ctx, "SELECT slipstream.delete_displayed_rows(array_remove($1::oid[], 0)), slipstream.display_relations($2)",
-		droppedOIDs, ids)
+	_, err := r.conn.Exec(ctx, `SELECT CASE WHEN $1::oid[] <> '{}' THEN slipstream.delete_displayed_rows(array_remove($1, 0)) END,
+		CASE WHEN $1 || $2::oid[] <> '{}' THEN slipstream.display_relations($2) END,
+		CASE WHEN $3::oid[] <> '{}' THEN slipstream.display_flags($3) END`, droppedOIDs, ids, r.unflagged)
 	return err
 }
 

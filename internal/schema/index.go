@@ -102,6 +102,7 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 		return exists || index.failure != "" && index.received == nil && index != keyIndex
 	})
 	if len(missing) > 0 {
+		r.redisplayed = append(r.redisplayed, table.OID)
 		if err := r.createMissingIndexes(ctx, table, name, missing, keyIndex, isPlanned); err != nil || isPlanned {
 			return err
 		}
@@ -115,6 +116,7 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 			index.setFailure(describeUserFunction(actual.UserFunction).Error())
 			err = r.dropStoreIndex(ctx, actual.OID)
 		} else if exists && (!actual.IsUpToDate || actual.IsUnique != (index == keyIndex) || actual.Constraint != index.Constraint) {
+			r.redisplayed = append(r.redisplayed, table.OID)
 			err = r.changeIndexRole(ctx, table, actual, index == keyIndex, index.Constraint)
 		}
 		if err != nil {

@@ -126,8 +126,8 @@ type reconciler struct {
 	tables   map[uint32]*tableChange
 	// revisedTables are the results of recordTypeRename.
 	revisedTables []change.TableID
-	// redisplayed are further relations for updateDisplay.
-	redisplayed []uint32
+	// updateDisplay also takes the relations in redisplayed, and sets the flags of those in unflagged.
+	redisplayed, unflagged []uint32
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
 	// libraryDifferences is nil until loadLibraryDifferences has run.

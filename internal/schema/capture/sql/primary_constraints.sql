@@ -37,7 +37,11 @@ BEGIN
     FROM unnest(oids) t(oid), LATERAL (
         SELECT jsonb_agg(description ORDER BY conname) FILTER (WHERE is_own_foreign_key) AS foreign_keys,
             jsonb_agg(description ORDER BY conname) FILTER (WHERE NOT is_own_foreign_key) AS others
-        FROM (SELECT conname, contype = 'f' AND conparentid = 0 AS is_own_foreign_key, slipstream.describe_constraint(k) AS description
+        FROM (SELECT conname, contype = 'f' AND conparentid = 0 AS is_own_foreign_key,
+                -- A table can have many of these, and each of its commands describes them all.
+                CASE WHEN contype = 'n' AND convalidated AND conislocal AND coninhcount = 0 AND NOT connoinherit
+                    THEN jsonb_build_object('name', conname, 'columns', conkey, 'properties', '{"contype": "n"}'::jsonb)
+                    ELSE slipstream.describe_constraint(k) END AS description
             FROM pg_constraint k WHERE conrelid = t.oid AND contype IN ('f', 'c', 'n') OFFSET 0) described) lists;
 END $$;
 

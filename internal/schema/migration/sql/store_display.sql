@@ -178,7 +178,11 @@ BEGIN
     PERFORM slipstream.display_constraints(ids);
     PERFORM slipstream.update_trigger_guard();
     PERFORM slipstream.display_defaults(ids, ARRAY(SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = ANY (ids)));
+    PERFORM slipstream.display_flags(ids);
+END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.display_flags(ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
     UPDATE pg_attribute SET attidentity = kind FROM (
         SELECT store_oid, attnum AS number, coalesce(identities ->> attname, '')::"char" AS kind FROM slipstream.table_state, LATERAL (
                 SELECT jsonb_object_agg(c.definition ->> 'name', value) FROM slipstream.object o, jsonb_each_text(o.definition -> 'identities')
@@ -198,16 +202,17 @@ BEGIN
     WHERE indexrelid = unmarked.oid;
 END $$;
 
--- Clears the flags that display_relations has set on the tables and their descendants, because DDL would act on them. Returns their ids.
+-- Clears the flags of display_flags on the tables and their descendants, because DDL would act on them. Returns the ids of those that had any.
 CREATE OR REPLACE FUNCTION slipstream.clear_displayed_flags(roots oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
     tables oid[] := ARRAY(WITH RECURSIVE descendant(oid) AS (SELECT unnest(roots)
         UNION SELECT inhrelid FROM descendant, LATERAL (SELECT * FROM pg_inherits WHERE inhparent = oid OFFSET 0) i) TABLE descendant);
 BEGIN
     PERFORM FROM slipstream.catalog_version FOR UPDATE;
-    UPDATE pg_attribute SET attidentity = '' WHERE attrelid = ANY (tables) AND attidentity <> '';
-    UPDATE pg_index SET indisunique = false, indimmediate = true WHERE indrelid = ANY (tables) AND NOT indimmediate;
-    RETURN QUERY SELECT id FROM slipstream.table_state WHERE store_oid = ANY (tables);
+    RETURN QUERY
+    WITH identities AS (UPDATE pg_attribute SET attidentity = '' WHERE attrelid = ANY (tables) AND attidentity <> '' RETURNING attrelid),
+    indexes AS (UPDATE pg_index SET indisunique = false, indimmediate = true WHERE indrelid = ANY (tables) AND NOT indimmediate RETURNING indrelid)
+    SELECT id FROM slipstream.table_state WHERE store_oid = ANY (ARRAY(TABLE identities UNION TABLE indexes));
 END $$;
 
 -- Deletes the rows that belong or refer to relations that have been dropped.
