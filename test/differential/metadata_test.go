@@ -17,6 +17,7 @@ import (
 
 const (
 	userSchemaPattern = "'^(pg_|information_schema$|slipstream$)'"
+	userSchemasSQL    = "(SELECT oid FROM pg_namespace WHERE nspname !~ " + userSchemaPattern + ")"
 	// Before PostgreSQL 18, the name of a NOT NULL constraint has OIDs. Those of domains are left out: see docs/catalogs.md.
 	namedConstraintSQL = `constraint_schema !~ ` + userSchemaPattern + ` AND constraint_name !~ '^[0-9_]+_not_null$'
 		AND constraint_name NOT IN (SELECT conname FROM pg_constraint WHERE contypid <> 0)`
@@ -35,15 +36,15 @@ var metadataQueries = []string{
 	"SELECT * FROM information_schema.check_constraints WHERE " + namedConstraintSQL,
 	`SELECT conrelid::regclass, conname, pg_get_constraintdef(oid), pg_get_constraintdef(oid, true), conislocal OR contype IN ('p', 'u'),
 		contype = 'f' AND conparentid <> 0 FROM pg_constraint WHERE conrelid <> 0 AND contype NOT IN ('x', 't')
-		AND connamespace::regnamespace::text !~ ` + userSchemaPattern,
+		AND connamespace IN ` + userSchemasSQL,
 	`SELECT c.oid::regclass, attname, attidentity, obj_description(c.oid, 'pg_class'), col_description(c.oid, attnum)
 		FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-		WHERE relkind IN ('r', 'p', 'v', 'm') AND relnamespace::regnamespace::text !~ ` + userSchemaPattern,
+		WHERE relkind IN ('r', 'p', 'v', 'm') AND relnamespace IN ` + userSchemasSQL,
 }
 
 // uniqueIndexesSQL needs every index to be built.
 const uniqueIndexesSQL = `SELECT pg_get_indexdef(indexrelid), indisprimary FROM pg_index JOIN pg_class c ON c.oid = indrelid
-	WHERE indisunique AND relnamespace::regnamespace::text !~ ` + userSchemaPattern
+	WHERE indisunique AND relnamespace IN ` + userSchemasSQL
 
 func (e *episode) compareMetadata(role string, otherQueries ...string) {
 	e.Helper()
