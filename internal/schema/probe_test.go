@@ -74,3 +74,28 @@ func TestAuditFindsConversionOfAColumnWithAMissingValue(t *testing.T) {
 		p.checkMatch()
 	}
 }
+
+func TestPauseDelaysOnlyTheFirstCommandOfATransaction(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "CREATE TABLE t (id int PRIMARY KEY)")
+	relay := p.primaryServer.Open(t)
+	p.must(capture.PauseCommands(t.Context(), relay))
+	pgtest.Exec(t, relay, "SET LOCAL idle_in_transaction_session_timeout = 0")
+	// With this timeout, a command that waits would block the test.
+	p.exec("UPDATE pg_proc SET proconfig = proconfig || '{lock_timeout=1h}' WHERE proname = 'await_audit'")
+	const commentSQL = "COMMENT ON TABLE t IS 'note'"
+	for _, sql := range []string{"INSERT INTO t VALUES (1)", "SET LOCAL statement_timeout = '10s'"} {
+		p.exec(sql + ";" + commentSQL)
+	}
+	command := p.primary.PgConn().Exec(t.Context(), commentSQL)
+	pgtest.WaitUntil(t, "the command waits", func() bool {
+		return pgtest.QueryValue[bool](t, relay, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	})
+	pgtest.Exec(t, relay, "ROLLBACK")
+	p.must(command.Close())
+
+	// A command outlasts a pause that does not end.
+	p.exec("UPDATE pg_proc SET proconfig = proconfig || '{lock_timeout=10ms}' WHERE proname = 'await_audit'")
+	p.must(capture.PauseCommands(t.Context(), relay))
+	p.exec(commentSQL)
+}

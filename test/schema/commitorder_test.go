@@ -2,6 +2,8 @@ package schema
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary/setup"
 )
 
 const (
@@ -75,22 +78,47 @@ func checkNoLeak(t *testing.T, c *clustertest.Cluster, sql string) {
 	})
 }
 
-func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + "CREATE TABLE staging (id int PRIMARY KEY)"})
+// repeatOnPrimary commits a statement after each interval, until the returned function is called.
+func repeatOnPrimary(t *testing.T, c *clustertest.Cluster, interval time.Duration, formatSQL func(iteration int) string) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
+	conn := c.ConnectPrimary(t)
 	var loop sync.WaitGroup
-	defer loop.Wait()
-	defer cancel()
-	loader := c.ConnectPrimary(t)
 	loop.Go(func() {
-		for notify.Sleep(ctx, 10*time.Millisecond) {
-			if _, err := loader.Exec(t.Context(), "TRUNCATE staging; INSERT INTO staging VALUES (1)"); err != nil {
+		for iteration := 0; notify.Sleep(ctx, interval); iteration++ {
+			if _, err := conn.Exec(t.Context(), formatSQL(iteration)); err != nil {
 				t.Error(err)
 				return
 			}
 		}
 	})
+	return func() {
+		cancel()
+		loop.Wait()
+	}
+}
+
+func TestReplicaPublishesDuringDDLThatOutpacesTheAudits(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture})
+	// Each capture then takes as long as in a large schema.
+	const captureSQL = "IF scope = 'access' THEN"
+	before, after, isFound := strings.Cut(setup.SetupSQL(), captureSQL)
+	if !isFound {
+		t.Fatalf("the script of set-up lacks %q", captureSQL)
+	}
+	c.ExecPrimary(t, before+"PERFORM pg_sleep(0.25);"+captureSQL+after)
+	defer repeatOnPrimary(t, c, 80*time.Millisecond, func(iteration int) string { return fmt.Sprintf("COMMENT ON TABLE salary IS '%d'", iteration) })()
+	markCount := c.GetRelayStatus(t, 0).UndescribedCommits
+	pgtest.WaitUntil(t, "the series has begun", func() bool { return c.GetRelayStatus(t, 0).UndescribedCommits > markCount+2 })
+	for range 2 {
+		c.WaitUntilCaughtUp(t)
+	}
+}
+
+func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + "CREATE TABLE staging (id int PRIMARY KEY)"})
+	defer repeatOnPrimary(t, c, 10*time.Millisecond, func(int) string { return "TRUNCATE staging; INSERT INTO staging VALUES (1)" })()
 	for range 4 {
 		c.ExecPrimary(t, "GRANT SELECT ON salary TO payroll; DELETE FROM salary WHERE id = 1")
 		c.WaitUntilCaughtUp(t)

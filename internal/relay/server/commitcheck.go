@@ -37,6 +37,7 @@ type commitChecker struct {
 	poller   *catalogPoller
 	hashPath string
 	failures errorlog.Limiter
+	pauser   commandPauser
 
 	// roles and catalogVersion are the latest probe. An empty hash or version differs from every other.
 	roles          capture.RoleSnapshot
@@ -53,7 +54,9 @@ type commitChecker struct {
 
 func newCommitChecker(poller *catalogPoller, hashPath string) *commitChecker {
 	hash := datadir.ReadHint[string](hashPath)
-	return &commitChecker{poller: poller, hashPath: hashPath, roles: capture.RoleSnapshot{Hash: hash}, savedHash: hash}
+	return &commitChecker{
+		poller: poller, hashPath: hashPath, pauser: commandPauser{config: poller.config}, roles: capture.RoleSnapshot{Hash: hash}, savedHash: hash,
+	}
 }
 
 // startLog precedes the creation of a slot.
@@ -71,6 +74,7 @@ func (c *commitChecker) forgetSnapshot() {
 	if c == nil {
 		return
 	}
+	c.pauser.reset()
 	c.hasSnapshot, c.catalogVersion, c.retryTime = false, "", time.Time{}
 	if c.hasRoleChange {
 		c.roles.Hash = ""
@@ -85,6 +89,7 @@ func (c *commitChecker) observePayload(payload []byte) {
 		datadir.WriteHint(c.hashPath, c.savedHash)
 	case description.CanResumeSnapshots(payload):
 		c.needsMark = c.hasRoleChange || c.hasCatalogChange
+		c.pauser.observeCapture(payload)
 	case description.IsFromCommand(payload): // The command can have created an object that is dropped again before a probe sees it.
 		c.poller.needsInventory.Store(true)
 	}
@@ -124,6 +129,7 @@ func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, er
 	}
 	if c.hasCatalogChange {
 		writes[description.CatalogWrite{Catalog: "pg_class"}] = xid
+		c.pauser.observeMark(ctx, xid)
 	}
 	scopes, payload := writes.EncodeCommit(xid)
 	for _, scope := range scopes {

@@ -94,6 +94,15 @@ func DelayWriters(ctx context.Context, primary *pgx.Conn, catalog string, durati
 	return err
 }
 
+// MaxCommandPause bounds the effect of PauseCommands. await_audit in sql/primary_start.sql waits no longer either.
+const MaxCommandPause = 2 * time.Second
+
+// PauseCommands begins a transaction, until whose end DDL waits if its own transaction has written nothing yet.
+func PauseCommands(ctx context.Context, primary *pgx.Conn) error {
+	return primary.PgConn().Exec(ctx, fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL idle_in_transaction_session_timeout = %d;
+		LOCK TABLE slipstream.installation IN SHARE MODE`, 2*MaxCommandPause.Milliseconds())).Close()
+}
+
 func callCaptureFunction(ctx context.Context, primary *pgx.Conn, purpose, call string) error {
 	_, err := runCaptureTransaction(ctx, primary, purpose, call, "false")
 	return err

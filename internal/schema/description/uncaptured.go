@@ -105,12 +105,17 @@ func IsFromCommand(payload []byte) bool {
 }
 
 // hasEntry searches for a field as PostgreSQL formats jsonb. Inside a string, the quotes would be escaped.
-func hasEntry[T Class | Mode](payload []byte, field string, value T) bool {
+func hasEntry[T ~string](payload []byte, field string, value T) bool {
 	return bytes.Contains(payload, fmt.Appendf(nil, "%q: %q", field, value))
 }
 
 // CanResumeSnapshots reports whether a payload from the primary's WAL has an entry of ClassCaptured.
 func CanResumeSnapshots(payload []byte) bool { return hasEntry(payload, "class", ClassCaptured) }
+
+// CapturesCommit reports whether that entry names the transaction xid and scope.
+func CapturesCommit(payload []byte, scope capture.Scope, xid uint32) bool {
+	return bytes.Contains(payload, fmt.Appendf(nil, `"oid": %d,`, xid)) && hasEntry(payload, "scope", scope)
+}
 
 // IsCompleteCapture reports whether that entry says that the capture includes every earlier commit.
 func IsCompleteCapture(payload []byte) bool {

@@ -50,8 +50,9 @@ BEGIN
     IF previous ->> 'planVersion' = plan_version THEN
         RETURN previous ->> 'version';
     END IF;
-    SELECT sum(hashtextextended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
-        relreplident, relispartition, relacl, reloptions, relpartbound, CASE relkind WHEN 'm' THEN (ctid, xmin) END)::text COLLATE "C", 0))
+    SELECT sum(hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
+        relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
+        CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0))
     INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't';
     IF previous -> 'classHash' = to_jsonb(class_hash) THEN
         SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (

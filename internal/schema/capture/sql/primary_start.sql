@@ -101,9 +101,25 @@ EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not prepare for ALTER TABLE: %', sqlerrm;
 END $$;
 
+-- Delays a command during PauseCommands (poll.go). A transaction without an ID has locked no row, and no table exclusively. A session with
+-- temporary objects can run DDL in an application's requests, and a short statement_timeout must not expire here.
+CREATE OR REPLACE FUNCTION slipstream.await_audit() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
+BEGIN
+    IF pg_current_xact_id_if_assigned() IS NULL AND pg_my_temp_schema() = 0
+        AND current_setting('statement_timeout')::interval NOT BETWEEN '1 ms' AND '10 s'
+        AND coalesce(current_setting('transaction_timeout', true), '0')::interval NOT BETWEEN '1 ms' AND '10 s'
+    THEN
+        LOCK TABLE slipstream.installation IN ROW EXCLUSIVE MODE;
+        RAISE SQLSTATE 'SS001'; -- Rolling back releases the lock.
+    END IF;
+EXCEPTION WHEN OTHERS THEN
+    RETURN;
+END $$;
+
 -- It has no search_path of its own, because it passes on the user's. Every name is qualified.
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
+    PERFORM slipstream.await_audit();
     PERFORM slipstream.log_command_start();
     IF pg_catalog.current_setting('slipstream.identity_command', true) OPERATOR(pg_catalog.<>) '' THEN
         IF slipstream.is_identity_command() THEN
