@@ -17,7 +17,7 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- It changes with an edit of pg_hba.conf, so that a replica without rules gets those of a corrected file.
-CREATE OR REPLACE FUNCTION slipstream.get_host_file_version() RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.get_host_file_version() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT concat_ws(' ', size, modification) FROM pg_stat_file(current_setting('hba_file'), true));
 EXCEPTION WHEN insufficient_privilege THEN
