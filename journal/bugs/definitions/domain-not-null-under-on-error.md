@@ -15,7 +15,8 @@ in the sessions of the store's superuser. All binary writes pass through it, als
 - One receive function for all domains: `domain_recv` caches one type for each call site and never frees the previous one, so a `COPY` with two such columns would leak for each value.
 - Copying the table after each such NULL, with the constraint lifted in the copy's transaction: a materialized view over an outer join would be copied at every refresh.
 
-**Cost.** A PL/pgSQL call for each received value of such a domain. A table that travels as text is refused if it stores such a NULL.
+**Cost.** A PL/pgSQL call for each received value of such a domain: seeds of 2 million rows with two such columns took 5.1, 5.9 and 5.5 s,
+alternating with 4.3, 4.2 and 4.3 s of the previous release, on three CPUs of a busy machine. A table that travels as text is refused if it stores such a NULL.
 
 **Tests.** `TestDomainConstraintsFailAsOnThePrimary`, `TestNotNullCheckOfEarlierReleaseBecomesTheConstraint`.
 `TestDomainConstraintsHoldForReadersOnly` writes its rows as text, so its stored NULLs moved to the first test.
