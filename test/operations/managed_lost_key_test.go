@@ -5,6 +5,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
 
@@ -38,4 +39,28 @@ func TestKnownIssueLostKeyInInaccessibleSchemaFailsUpdates(t *testing.T) {
 	pgtest.Exec(t, conn, "ALTER SCHEMA hidden OWNER TO CURRENT_USER")
 	_, err := conn.Exec(t.Context(), "ALTER TABLE hidden.a DROP CONSTRAINT a_pkey; UPDATE hidden.a SET id = 1")
 	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", "does not have a replica identity", err)
+}
+
+func TestKeylessTablesArePublishedWithoutSuperuser(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
+	conn, job, dsn := server.Open(t), server.Open(t), server.TCPDSN()+"&user=administrator"
+	pgtest.Exec(t, conn, managedFixture)
+	pgtest.Exec(t, conn, `CREATE TABLE foreign_log (id int); SET ROLE app; CREATE TABLE log (id int); REVOKE UPDATE, DELETE, TRUNCATE ON log FROM app;
+		CREATE TABLE unpublished (id int PRIMARY KEY); CREATE TABLE lost (id int PRIMARY KEY)`)
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), dsn))
+	testsupport.RequireNoError(t, (&setup.IdentityUpdater{Policy: capture.KeylessReplicate}).UpdateAll(t.Context(), dsn))
+	pgtest.Exec(t, conn, "CREATE TABLE later (id int)")
+	pgtest.Exec(t, job, "BEGIN; ALTER TABLE unpublished REPLICA IDENTITY NOTHING") // It locks the publication.
+	pgtest.Exec(t, conn, "ALTER TABLE lost DROP CONSTRAINT lost_pkey; UPDATE lost SET id = 1")
+	pgtest.Exec(t, job, "COMMIT")
+	const fullTablesSQL = `SELECT ARRAY(SELECT relname FROM pg_class c WHERE relreplident = 'f' AND relnamespace = 'public'::regnamespace
+		AND ($1 OR EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = c.oid)) ORDER BY 1)::text`
+	if actual := pgtest.QueryValue[string](t, conn, fullTablesSQL, false); actual != "{later,log,lost}" {
+		t.Errorf("the published tables with REPLICA IDENTITY FULL are %s, expected {later,log,lost}", actual)
+	}
+	_, err := setup.Teardown(t.Context(), dsn)
+	if actual := pgtest.QueryValue[string](t, conn, fullTablesSQL, true); err != nil || actual != "{}" {
+		t.Errorf("Teardown returned %v, and %s still have REPLICA IDENTITY FULL", err, actual)
+	}
 }

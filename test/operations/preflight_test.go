@@ -18,7 +18,9 @@ func TestPreflightPredictsWhatIsAlteredAndRefused(t *testing.T) {
 		CREATE UNLOGGED TABLE scratch (id int); CREATE TABLE with_oids (relation regclass); CREATE MATERIALIZED VIEW report AS SELECT 1 AS id;
 		CREATE TABLE computed (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (twice(id)) STORED);
 		CREATE TABLE by_function (id int) PARTITION BY LIST (twice(id)); CREATE TABLE by_mood (m mood) PARTITION BY HASH (m);
-		CREATE TABLE document (id int PRIMARY KEY, body xml); CREATE TABLE with_privilege (id int PRIMARY KEY, privilege aclitem)`
+		CREATE TABLE document (id int PRIMARY KEY, body xml);
+		CREATE TABLE with_privilege (id int PRIMARY KEY, privilege aclitem);
+		CREATE EXTENSION seg; CREATE TABLE rounded (length seg)`
 	const fullTablesSQL = `SELECT ARRAY(SELECT format('public.%I', relname) FROM pg_class
 		WHERE relnamespace = 'public'::regnamespace AND relreplident = 'f' AND relname <> 'chosen')`
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
@@ -26,7 +28,7 @@ func TestPreflightPredictsWhatIsAlteredAndRefused(t *testing.T) {
 		conn := server.Open(t)
 		pgtest.Exec(t, conn, fixture)
 		arguments := []string{"preflight", "--primary", server.TCPDSN(), "--source", source}
-		expectOutput(t, arguments, 0, "source: "+source, "transactions a second", `public."Event Log" will get REPLICA IDENTITY FULL`, "altered: 3")
+		expectOutput(t, arguments, 0, "source: "+source, "transactions a second", `public."Event Log" will get REPLICA IDENTITY FULL`, "altered: 4")
 		report := runJSON[setup.Report](t, 0, arguments...)
 		var altered, refused []string
 		for _, table := range report.AlteredTables {

@@ -51,16 +51,20 @@ func Preflight(ctx context.Context, config Config) (setup.Report, error) {
 }
 
 func addSourceRefusals(ctx context.Context, conn *pgx.Conn, report *setup.Report) error {
-	if report.Source.Name == SourceWAL {
-		oids, err := pgclient.QueryRows(ctx, conn, pgx.RowTo[uint32],
-			"SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'")
-		if err != nil {
-			return err
-		}
-		columns, err := typecheck.ListUndecodableColumns(ctx, conn, oids)
-		for _, column := range columns {
-			report.AddRefusedTable(column.TableName, column.FormatReason(), "To replicate it, "+typecheck.Remedy+".")
-		}
+	oids, err := pgclient.QueryRows(ctx, conn, pgx.RowTo[uint32],
+		"SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'")
+	if err != nil {
+		return err
+	}
+	listColumns, remedy := typecheck.ListUndecodableColumns, typecheck.Remedy
+	if report.Source.Name == SourcePgoutput {
+		listColumns, remedy = typecheck.ListRoundedColumns, typecheck.RoundedRemedy
+	}
+	columns, err := listColumns(ctx, conn, oids)
+	for _, column := range columns {
+		report.AddRefusedTable(column.TableName, column.FormatReason(), "To replicate it, "+remedy+".")
+	}
+	if err != nil || report.Source.Name == SourceWAL {
 		return err
 	}
 	tables, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[setup.RefusedTable], `
