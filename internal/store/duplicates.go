@@ -16,7 +16,9 @@ import (
 // The time is then linear in the deleted rows, and so is the memory, at a few bytes for each.
 const (
 	// One in duplicateSamplingInterval deleted rows starts the tracking of its value, so about that many precede it.
-	duplicateSamplingInterval = 32
+	duplicateSamplingInterval = 16
+	// Fewer tracked deletes of a value get no list, which ignores the preference of buildKeylessDelete for the transaction's own rows.
+	minDeletedDuplicates = 16
 	// A search lists one more address for each duplicateLookaheadDivisor rows that it passes.
 	duplicateLookaheadDivisor = 2
 )
@@ -94,7 +96,7 @@ func (s *session) listDuplicateAddresses(operation *rowset.Operation) ([]*duplic
 	var searched []*duplicateGroup
 	for index, row := range operation.Rows {
 		group := s.findDuplicateGroup(operation, row)
-		if groups[index] = group; group != nil && group.deletedCount > 0 && len(group.addresses) < row.Count {
+		if groups[index] = group; group != nil && group.deletedCount >= minDeletedDuplicates && len(group.addresses) < row.Count {
 			row.Count += (duplicateSamplingInterval + group.deletedCount) / duplicateLookaheadDivisor
 			search.Rows, searched, group.addresses = append(search.Rows, row), append(searched, group), nil
 		}

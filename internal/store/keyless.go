@@ -13,7 +13,9 @@ import (
 const (
 	tsqueryOID = 3615
 	// maxSurplusCandidates bounds the identical rows that a delete compares beyond those that it needs.
-	maxSurplusCandidates = 256
+	maxSurplusCandidates = 16
+	// maxOrderedTerms is the number of columns that can precede the hash in a row index.
+	maxOrderedTerms = 2
 )
 
 // hasPlainType reports whether the type has a built-in hash function, and one image for each value of the primary.
@@ -151,26 +153,25 @@ func (d *tableDefinition) listComparableValues(expressions []string) []string {
 // listRowIndexTerms returns the columns of a keyless table's index, over one expression per column. It has none if no column is hashable.
 // The terms for given types must never change, because existing indexes are recognized only by what rowIndexDescription has.
 //
-// The hash tells rows apart. A time and an integer precede it, so that an append-only table appends to its index too, as with a serial key.
+// A time and an integer, or else two integers, precede a hash of the other columns. So an append-only table appends to its index too.
 // COALESCE also keeps the planner from using one of the table's other indexes, and readers from using this one.
-func (d *tableDefinition) listRowIndexTerms(expressions []string) []string {
-	if len(d.hashedColumns) == 0 {
-		return nil
-	}
-	var timeTerms, integerTerms []string
-	for _, index := range d.hashedColumns {
-		switch d.columns[index].BaseType {
-		case pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
-			timeTerms = append(timeTerms, "COALESCE("+expressions[index]+", '-infinity')")
-		case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID:
-			integerTerms = append(integerTerms, "COALESCE("+expressions[index]+", '0')")
+func (d *tableDefinition) listRowIndexTerms(expressions []string) (terms []string) {
+	hashed := slices.Clone(d.hashedColumns)
+	addTerm := func(rareValue string, types ...uint32) {
+		position := slices.IndexFunc(hashed, func(index int) bool { return slices.Contains(types, d.columns[index].BaseType) })
+		if position >= 0 && len(terms) < maxOrderedTerms && d.rowIndexFormat == orderedRowIndex {
+			terms = append(terms, fmt.Sprintf("COALESCE(%s, '%s')", expressions[hashed[position]], rareValue))
+			hashed = slices.Delete(hashed, position, position+1)
 		}
 	}
-	var terms []string
-	if d.rowIndexFormat == orderedRowIndex {
-		terms = slices.Concat(timeTerms[:min(len(timeTerms), 1)], integerTerms[:min(len(integerTerms), 1)])
+	addTerm("4713-01-02 00:00+00 BC", pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID)
+	for range maxOrderedTerms {
+		addTerm("-32767", pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID)
 	}
-	return append(terms, d.formatRowHash(expressions))
+	if len(hashed) > 0 {
+		terms = append(terms, d.formatRowHash(hashed, expressions))
+	}
+	return terms
 }
 
 // formatRowIndexCondition compares the index's terms of columns with searchedTerms.
@@ -182,9 +183,9 @@ func (d *tableDefinition) formatRowIndexCondition(columns, searchedTerms []strin
 	return strings.Join(conditions, " AND ")
 }
 
-func (d *tableDefinition) formatRowHash(expressions []string) string {
+func (d *tableDefinition) formatRowHash(columnIndexes []int, expressions []string) string {
 	var terms []string
-	for _, index := range d.hashedColumns {
+	for _, index := range columnIndexes {
 		term := expressions[index]
 		// The binary format of an enum is its label, which can be renamed.
 		if hashed := d.columns[index]; !hashed.hasPlainType() && hashed.InnerKind != "e" {

@@ -109,3 +109,17 @@ func TestKeylessTablesOption(t *testing.T) {
 	checkRefused(t, reader, "TABLE earlier", "no primary key")
 	checkUndisturbed(t, c)
 }
+
+func TestRowIndexFollowsTheTypesOfItsLeadingColumns(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE DOMAIN number AS int; CREATE TABLE log (day date, time timestamp, id int, other int2);
+		INSERT INTO log VALUES ('2020-01-01', '2020-01-01', 1, 1), (NULL, NULL, NULL, NULL), ('4713-01-02 BC', '4713-01-02 BC', -32767, -32767)`})
+	for _, clause := range []string{
+		"ALTER id TYPE number", "DROP day", "ALTER time TYPE timestamptz", "ALTER id TYPE int8", "ALTER time TYPE text", "ALTER id TYPE oid USING 1",
+	} {
+		c.ExecPrimary(t, "SET TimeZone = UTC; ALTER TABLE log "+clause)
+		c.ExecPrimary(t, "INSERT INTO log TABLE log; UPDATE log SET other = other + 1; DELETE FROM log WHERE ctid = (SELECT min(ctid) FROM log)")
+		c.CompareTables(t)
+	}
+	checkUndisturbed(t, c)
+}
