@@ -22,4 +22,4 @@ The same test covers it. An update of 1 million rows then left its table unreada
 
 **Its cost** is up to two more round trips for each step, and the memory of the addresses.
 
-**Open.** It remains quadratic beyond 16,384 repeated values, for rows that a rolled-back transaction has deleted, and if the row index lacks a column.
+**Later.** It remained quadratic beyond 16,384 repeated values and for rows that a rolled-back transaction had deleted: see [the third fix](../../decisions/store/keyless-row-index.md#duplicates).

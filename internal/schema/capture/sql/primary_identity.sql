@@ -26,7 +26,8 @@ END $$;
 
 -- Those of the tables whose identity this role should change.
 CREATE OR REPLACE FUNCTION slipstream.list_identity_changes(oids oid[])
-RETURNS TABLE (table_oid oid, expected_identity "char", has_valid_key boolean) LANGUAGE plpgsql STABLE /* fixed settings */ AS $$
+RETURNS TABLE (table_oid oid, expected_identity "char", has_valid_key boolean)
+LANGUAGE plpgsql STABLE /* fixed settings */ SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     is_enabled constant boolean := slipstream.replicates_keyless_tables();
 BEGIN

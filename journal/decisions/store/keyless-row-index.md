@@ -1,0 +1,51 @@
+# The index of a keyless table starts with a time and an integer
+
+## Problem
+
+Keyless tables are now [replicated by default](../capture/keyless-tables.md), and most are logs. Their index on a hash of the whole row made each insert write a random page.
+
+## Options
+
+Inserting 1 million rows of five columns on a plain PostgreSQL 18, three runs each:
+
+| Index | Time |
+|---|---|
+| A serial primary key | 2.4 to 3.0 s |
+| A primary key of random text | 6.4 to 7.5 s |
+| The hash alone | 5.6 to 6.1 s |
+| A time, an integer, and the hash of all columns | 3.5 to 4.0 s |
+| The same with a hash of only the other columns: chosen | 3.5 to 4.0 s |
+| The same with each type's own hash function in place of `hash_record_extended` | 3.0 to 3.5 s. It needs a list of functions and collations. |
+| None until the first update or delete | About 0.4 times the serial key's, in another run. Not built. |
+
+Having no index is the only way to cost less than a serial key. But the first delete from a large log, such as a monthly purge, would then restart apply and leave
+the table unreadable for a whole index build, on all replicas at once. A standby has no such outage, so the insert cost was preferred.
+
+**The goal of costing no more than a keyed table is therefore missed for a serial key.** With 600,000 rows in transactions of 100, three runs each on shared CPUs, a whole replica used:
+
+| Table | Keyed | Keyless |
+|---|---|---|
+| A log with a serial key | 1.7 to 1.9 s | 2.3 to 2.4 s |
+| A join table of two integers | 1.1 to 1.4 s | 1.6 to 2.1 s |
+| A log with a random key, against the hash of all columns | 4.7 to 5.3 s | 2.7 to 3.1 s |
+
+**Wrong guess:** that a join table would cost the same once its index had only its two columns. Its index still grew to 33 MB against 22 MB, probably because
+apply gives a keyless table's inserts to several sessions at once, which splits pages in the middle. That was left as it is.
+
+Indexes of earlier releases are recognized and kept.
+
+## Duplicates
+
+[The earlier fix](../../bugs/apply/keyless-duplicates.md) tracked at most 16,384 values, only those that one step deleted twice, only rows with `xmax = 0`, and never after one short list.
+Each of the four left a quadratic case. Now one in 16 deleted rows starts the tracking of its value, so the memory is a few bytes for each row and needs no limit.
+A row counts as unlocked if its deleter has aborted.
+
+A replica's CPU time for an `UPDATE` of a table with 20,000 distinct values, one run each:
+
+| Rows | One in 32 tracked, 256 surplus candidates | One in 16, 16 surplus candidates: chosen |
+|---|---|---|
+| 500,000 | 19 s | 15 s |
+| 1,000,000 | 43 s | 31 s |
+| 2,000,000 | 126 s | 44 s |
+
+**Open.** A statement still reads all rows that agree in the indexed columns if the table has a composite, `xml` or `tsquery` column, or more than 64.
