@@ -49,9 +49,11 @@ func TestKeylessDeleteOfManyRepeatedValuesTakesLinearTime(t *testing.T) {
 	// Each step deletes one row of each value. A search for each would read copyCount/2 entries on average.
 	const valueCount, copyCount, maxReadsPerRow = 20, 1500, 40
 	f, ctx := newLookupFixture(t), t.Context()
-	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT (n %% %d)::text AS body FROM generate_series(1, %d) n", valueCount, valueCount*copyCount))
+	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT (n %% %d)::text AS body FROM generate_series(1, %d) n",
+		valueCount, valueCount*copyCount))
 	catalog, described := rowset.Catalog{}, tablestate.Table{
-		ID: 1, StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'looked_up'::regclass::oid"), Schema: "public", Name: "looked_up", Columns: []string{"body"},
+		ID: 1, StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'looked_up'::regclass::oid"),
+		Schema: "public", Name: "looked_up", Columns: []string{"body"},
 	}
 	f.require(f.writer.defineTables(ctx, []tablestate.Table{described}, filledRowIndex, catalog))
 	f.require(f.writer.runCommand(ctx, "COMMIT"))

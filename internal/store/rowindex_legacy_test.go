@@ -24,7 +24,8 @@ func TestRowIndexOfAnEarlierReleaseIsKeptAndUsed(t *testing.T) {
 
 func TestRowIndexWithOnlyAHashIsKeptAndUsed(t *testing.T) {
 	f := newLookupFixture(t)
-	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT n::int8 AS id, now() AS time FROM generate_series(1, %d) n", lookupRowCount))
+	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT n::int8 AS id, now() AS time FROM generate_series(1, %d) n",
+		lookupRowCount))
 	name := fmt.Sprint(schema.RowIndexPrefix, pgtest.QueryValue[uint32](t, f.conn, "SELECT to_regclass('looked_up')::oid"))
 	pgtest.Exec(t, f.conn, "CREATE INDEX "+name+" ON looked_up (hash_record_extended(ROW(int8send(id), time), 0))")
 	f.checkReadCount("an earlier index", nil, rowset.Operation{Kind: rowset.Delete}, true)

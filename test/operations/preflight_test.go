@@ -28,7 +28,8 @@ func TestPreflightPredictsWhatIsAlteredAndRefused(t *testing.T) {
 		conn := server.Open(t)
 		pgtest.Exec(t, conn, fixture)
 		arguments := []string{"preflight", "--primary", server.TCPDSN(), "--source", source}
-		expectOutput(t, arguments, 0, "source: "+source, "transactions a second", `public."Event Log" will get REPLICA IDENTITY FULL`, "altered: 4")
+		expectOutput(t, arguments, 0, "source: "+source, "transactions a second",
+			`public."Event Log" will get REPLICA IDENTITY FULL`, "altered: 4")
 		report := runJSON[setup.Report](t, 0, arguments...)
 		var altered, refused []string
 		for _, table := range report.AlteredTables {
@@ -47,7 +48,8 @@ func TestPreflightPredictsWhatIsAlteredAndRefused(t *testing.T) {
 		reader, tables := c.ConnectReplica(t, 0), pgtest.QueryValue[[]string](t, conn, `SELECT ARRAY(SELECT format('public.%I', relname)
 			FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'm'))`)
 		pgtest.WaitUntil(t, "the tables that preflight has listed are altered", func() bool {
-			return slices.Equal(slices.Sorted(slices.Values(pgtest.QueryValue[[]string](t, conn, fullTablesSQL))), slices.Sorted(slices.Values(altered)))
+			actual := pgtest.QueryValue[[]string](t, conn, fullTablesSQL)
+			return slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(altered)))
 		})
 		pgtest.WaitUntil(t, "the tables that preflight has listed are refused", func() bool {
 			var actual []string
@@ -69,7 +71,9 @@ func TestPreflightExplainsTheSlowerSource(t *testing.T) {
 		EXECUTE format('COPY (VALUES (''host all all all trust''), (''local all all trust'')) TO %L', current_setting('hba_file')); END $$;
 		SELECT pg_reload_conf()`)
 	arguments := []string{"preflight", "--primary", server.TCPDSN()}
-	pgtest.WaitUntil(t, "preflight chooses pgoutput", func() bool { return runJSON[setup.Report](t, 0, arguments...).Source.Name == "pgoutput" })
+	pgtest.WaitUntil(t, "preflight chooses pgoutput", func() bool {
+		return runJSON[setup.Report](t, 0, arguments...).Source.Name == "pgoutput"
+	})
 	expectOutput(t, arguments, 0, "warning: relays will use the slower source pgoutput", "One walsender")
 	expectOutput(t, append(arguments, "--source", "wal"), 1, "does not support source wal", "is not ready")
 }

@@ -13,7 +13,8 @@ func TestStatusReportsAMissingReplicaUntilItIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	relay, replica := c.Relays[0], c.Replicas[0]
-	status, forget := []string{"status", "--admin-url", relay.AdminURL()}, []string{"forget", replica.AdminAddress, "--admin-url", relay.AdminURL()}
+	status := []string{"status", "--admin-url", relay.AdminURL()}
+	forget := []string{"forget", replica.AdminAddress, "--admin-url", relay.AdminURL()}
 	expectOutput(t, forget, 1, "as missing")
 	testsupport.RequireNoError(t, replica.Stop())
 	isReportedMissing := func() bool {
@@ -30,8 +31,9 @@ func TestStatusReportsAMissingReplicaUntilItIsForgotten(t *testing.T) {
 
 func TestStatusFailsOnlyForARefusalThatNobodyChose(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, ReplicaArguments: []string{"--exclude-table", "excluded"}, Fixture: `
-		CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY); CREATE TABLE excluded (relation regclass);
+	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, ReplicaArguments: []string{"--exclude-table", "excluded"},
+		Fixture: `CREATE TABLE keyless (id int);
+		CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY); CREATE TABLE excluded (relation regclass);
 		CREATE MATERIALIZED VIEW report AS SELECT 1 WITH NO DATA; CREATE TABLE item (id int PRIMARY KEY);
 		CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2'`})
 	for _, step := range []struct {
@@ -41,7 +43,8 @@ func TestStatusFailsOnlyForARefusalThatNobodyChose(t *testing.T) {
 		{"", "public.keyless is unreplicated", 0},
 		{"ALTER TABLE item ADD relation regclass", "warning: table public.item is unreplicated: column relation", 1},
 		{"ALTER TABLE item REPLICA IDENTITY NOTHING", "  table public.item is unreplicated", 0},
-		{"ALTER TABLE item DROP relation, REPLICA IDENTITY DEFAULT, ADD doubled int GENERATED ALWAYS AS (twice(id)) STORED", "--exclude-table", 1},
+		{"ALTER TABLE item DROP relation, REPLICA IDENTITY DEFAULT, ADD doubled int GENERATED ALWAYS AS (twice(id)) STORED",
+			"--exclude-table", 1},
 	} {
 		c.ExecPrimary(t, step.sql)
 		pgtest.WaitUntil(t, "status has "+step.text, func() bool {

@@ -65,7 +65,8 @@ func expandShapes(prefix, script string) (sql string) {
 func TestNewKeylessPartitionNeedsNoCopy(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: "CREATE TABLE event (month int, body text) PARTITION BY LIST (month)"})
+		c := clustertest.Start(t, clustertest.Options{Source: source,
+			Fixture: "CREATE TABLE event (month int, body text) PARTITION BY LIST (month)"})
 		primary, store := c.ConnectPrimary(t), c.ConnectStore(t, 0)
 		for month := range 3 {
 			pgtest.Exec(t, primary, fmt.Sprintf(`CREATE TABLE event_%[1]d PARTITION OF event FOR VALUES IN (%[1]d);
@@ -112,10 +113,13 @@ func TestKeylessTablesOption(t *testing.T) {
 
 func TestRowIndexFollowsTheTypesOfItsLeadingColumns(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE DOMAIN number AS int; CREATE TABLE log (day date, time timestamp, id int, other int2);
-		INSERT INTO log VALUES ('2020-01-01', '2020-01-01', 1, 1), (NULL, NULL, NULL, NULL), ('4713-01-02 BC', '4713-01-02 BC', -32767, -32767)`})
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE DOMAIN number AS int;
+		CREATE TABLE log (day date, time timestamp, id int, other int2);
+		INSERT INTO log VALUES ('2020-01-01', '2020-01-01', 1, 1), (NULL, NULL, NULL, NULL),
+			('4713-01-02 BC', '4713-01-02 BC', -32767, -32767)`})
 	for _, clause := range []string{
-		"ALTER id TYPE number", "DROP day", "ALTER time TYPE timestamptz", "ALTER id TYPE int8", "ALTER time TYPE text", "ALTER id TYPE oid USING 1",
+		"ALTER id TYPE number", "DROP day", "ALTER time TYPE timestamptz", "ALTER id TYPE int8",
+		"ALTER time TYPE text", "ALTER id TYPE oid USING 1",
 	} {
 		c.ExecPrimary(t, "SET TimeZone = UTC; ALTER TABLE log "+clause)
 		c.ExecPrimary(t, "INSERT INTO log TABLE log; UPDATE log SET other = other + 1; DELETE FROM log WHERE ctid = (SELECT min(ctid) FROM log)")

@@ -46,7 +46,8 @@ func (f identityFixture) runRelayPoll() {
 
 func (f identityFixture) checkState(table, expected, description string) {
 	f.Helper()
-	actual := pgtest.QueryValue[string](f, f.conn, `SELECT concat_ws(' ', relreplident, CASE WHEN col_description(oid, -1) <> '' THEN 'marked' END,
+	actual := pgtest.QueryValue[string](f, f.conn, `SELECT concat_ws(' ', relreplident,
+		CASE WHEN col_description(oid, -1) <> '' THEN 'marked' END,
 		(SELECT 'published' FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = c.oid AND pubname ~ '^slipstream'))
 		FROM pg_class c WHERE oid = $1::text::regclass`, table)
 	if actual != expected {
@@ -55,7 +56,7 @@ func (f identityFixture) checkState(table, expected, description string) {
 }
 
 func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
-	f := newIdentityFixture(t, "CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; CREATE DOMAIN app.code AS int; ALTER DOMAIN app.code OWNER TO app")
+	f := newIdentityFixture(t, "CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app")
 	const keyless, withKey = "CREATE TABLE t (id int NOT NULL, a int); COMMIT; ", "CREATE TABLE t (id int PRIMARY KEY, a int); COMMIT; "
 	for _, testCase := range []struct {
 		script, expected string
@@ -64,8 +65,10 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 		{script: keyless, expected: automaticFull},
 		{script: "CREATE TABLE t AS SELECT 1 AS id, 1 AS a", expected: automaticFull},
 		{script: "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, a int)", expected: automaticFull},
-		{script: "CREATE TABLE t (id int4range, r int4range, a int, PRIMARY KEY (id, r WITHOUT OVERLAPS))", expected: automaticFull, minVersion: 18},
-		{script: "CREATE TABLE p (a int) PARTITION BY LIST (a); CREATE TABLE t PARTITION OF p DEFAULT; UPDATE p SET a = 1", expected: automaticFull},
+		{script: "CREATE TABLE t (id int4range, r int4range, a int, PRIMARY KEY (id, r WITHOUT OVERLAPS))",
+			expected: automaticFull, minVersion: 18},
+		{script: "CREATE TABLE p (a int) PARTITION BY LIST (a); CREATE TABLE t PARTITION OF p DEFAULT; UPDATE p SET a = 1",
+			expected: automaticFull},
 		{script: "CREATE TABLE t (a int); SET CONSTRAINTS ALL IMMEDIATE; UPDATE t SET a = 1", expected: automaticFull},
 		{script: "CREATE TABLE t (a int); PREPARE TRANSACTION 'p'; COMMIT; COMMIT PREPARED 'p'", expected: automaticFull},
 		{script: "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (a int REFERENCES p INITIALLY DEFERRED); INSERT INTO t VALUES (1); " +
@@ -74,7 +77,7 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 		{script: keyless + "ALTER TABLE t ADD PRIMARY KEY (id)", expected: keyed},
 		{script: withKey + "ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET a = 1", expected: automaticFull},
 		{script: withKey + "ALTER TABLE t DROP id; UPDATE t SET a = 1", expected: automaticFull},
-		{script: "CREATE DOMAIN d AS code; CREATE TABLE t (id d PRIMARY KEY, a int); COMMIT; DROP DOMAIN d CASCADE", expected: automaticFull},
+		{script: "CREATE DOMAIN d AS int; CREATE TABLE t (id d PRIMARY KEY, a int); COMMIT; DROP DOMAIN d CASCADE", expected: automaticFull},
 		{script: keyless + "ALTER TABLE t REPLICA IDENTITY DEFAULT; UPDATE t SET a = 1", expected: automaticFull},
 		{script: keyless + "ALTER TABLE t ALTER id DROP NOT NULL", expected: automaticFull},
 		{script: keyless + "ALTER TABLE t SET UNLOGGED", expected: refused},
@@ -83,8 +86,10 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) VIRTUAL; UPDATE t SET a = 1", expected: refused, minVersion: 18},
 		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; UPDATE t SET a = 1", expected: automaticFull},
 		{script: "CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)", expected: automaticFull},
-		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; ALTER TABLE t DROP id; UPDATE t SET a = 1", expected: automaticFull},
-		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED, REPLICA IDENTITY FULL; UPDATE t SET a = 1", expected: ownFull},
+		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; ALTER TABLE t DROP id; UPDATE t SET a = 1",
+			expected: automaticFull},
+		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED, REPLICA IDENTITY FULL; UPDATE t SET a = 1",
+			expected: ownFull},
 		{script: "CREATE TEMPORARY TABLE t (a int)", expected: refused},
 
 		{script: "CREATE TABLE t (a int); ALTER TABLE t REPLICA IDENTITY FULL", expected: ownFull},

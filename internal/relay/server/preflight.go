@@ -70,9 +70,11 @@ func addSourceRefusals(ctx context.Context, conn *pgx.Conn, report *setup.Report
 	tables, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[setup.RefusedTable], `
 		WITH RECURSIVE xml_type(oid) AS (
 			VALUES ('xml'::regtype::oid), ('xml[]'::regtype) UNION SELECT t.oid FROM pg_type t JOIN xml_type x ON typbasetype = x.oid)
-		SELECT c.oid::regclass::text, format('pgoutput changes the xml values of column %I, so the first write of one refuses the table', min(attname))
+		SELECT c.oid::regclass::text,
+			format('pgoutput changes the xml values of column %I, so the first write of one refuses the table', min(attname))
 		FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-		WHERE c.oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND attgenerated = '' AND atttypid IN (TABLE xml_type) GROUP BY c.oid ORDER BY 1`)
+		WHERE c.oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND attgenerated = '' AND atttypid IN (TABLE xml_type)
+		GROUP BY c.oid ORDER BY 1`)
 	for _, table := range tables {
 		report.AddRefusedTable(table.Name, table.Reason, "Use the source wal, or store the value as text.")
 	}

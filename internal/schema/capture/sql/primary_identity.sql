@@ -40,7 +40,8 @@ END $$;
 
 -- Whether the running statements can set the table's identity to FULL. PostgreSQL writes nothing if it has that already, and
 -- does not show the clauses of a command to SQL. A false match leaves the table under FULL for good.
-CREATE OR REPLACE FUNCTION slipstream.is_full_identity_requested(table_name name, statements text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.is_full_identity_requested(table_name name, statements text) RETURNS boolean
+LANGUAGE sql IMMUTABLE AS $$
     SELECT EXISTS (SELECT FROM regexp_split_to_table(statements, '\mALTER\s+TABLE\M', 'i') command
         WHERE lower(replace(substring(command FROM '(?i)^(.*?)\mREPLICA\s+IDENTITY\s+FULL\M'), '""', '"'))
             ~ format('(^|\W)%s(\W|$)', regexp_replace(lower(table_name), '\W', '\\\&', 'g')))
@@ -48,7 +49,8 @@ $$;
 
 -- What update_replica_identities has to do. statements is NULL unless a user's ALTER TABLE is running.
 -- An expected_identity of NULL removes only the marker.
-CREATE OR REPLACE FUNCTION slipstream.inspect_replica_identities(relations oid[], statements text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.inspect_replica_identities(relations oid[], statements text) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
     tables constant oid[] := slipstream.filter_relations(relations, 'r');
     marked constant oid[] := ARRAY(SELECT objoid FROM pg_description WHERE objoid = ANY (tables) AND /* is identity marker */);
@@ -57,7 +59,7 @@ DECLARE
 BEGIN
     IF marked <> '{}' THEN
         chosen_by_owner := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (marked) AND (relreplident IN ('n', 'i')
-            OR relreplident = 'f' AND strpos(lower(statements), 'identity') > 0 AND slipstream.is_full_identity_requested(relname, statements)));
+            OR relreplident = 'f' AND slipstream.is_full_identity_requested(relname, statements)));
     END IF;
     candidates := ARRAY(SELECT table_oid FROM slipstream.check_eligibility(tables) WHERE refusal IS NOT NULL
         UNION SELECT unnest(marked) EXCEPT SELECT unnest(chosen_by_owner));
@@ -97,7 +99,7 @@ BEGIN
 END $$;
 
 -- Precedes the description of a command's relations. A table that is not published gets FULL only at the commit, because a load often
--- ends with ADD PRIMARY KEY, and replicas would index its rows twice. A partition cannot wait, because its parent would be refused meanwhile.
+-- ends with ADD PRIMARY KEY, and replicas would index its rows twice. A partition cannot wait: its parent would be refused meanwhile.
 CREATE OR REPLACE FUNCTION slipstream.update_replica_identities(tag text, relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     is_own_command constant boolean := current_setting('slipstream.is_own_command', true) IS NOT DISTINCT FROM 'on';
@@ -152,7 +154,8 @@ BEGIN
     IF current_setting('transaction_read_only')::boolean THEN
         RETURN;
     END IF;
-    FOR table_oid IN SELECT jsonb_array_elements_text(slipstream.read_catalogs(format('slipstream.filter_identity_changes(%L)', oids))) LOOP
+    FOR table_oid IN SELECT jsonb_array_elements_text(slipstream.read_catalogs(format('slipstream.filter_identity_changes(%L)', oids)))
+    LOOP
         BEGIN
             PERFORM slipstream.revisit_table(table_oid);
         EXCEPTION WHEN OTHERS THEN -- An open cursor on the table is one cause.
@@ -183,7 +186,8 @@ BEGIN
     IF slipstream.filter_identity_changes(ARRAY[table_oid]) <> '{}' THEN
         PERFORM slipstream.revisit_table(table_oid);
         IF slipstream.filter_identity_changes(ARRAY[table_oid]) <> '{}' THEN
-            RAISE 'the event trigger has not changed the replica identity of table %: the server''s log can have the reason', table_oid::regclass;
+            RAISE 'the event trigger has not changed the replica identity of table %: the server''s log can have the reason',
+                table_oid::regclass;
         END IF;
     END IF;
 END $$;

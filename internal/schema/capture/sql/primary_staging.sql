@@ -59,7 +59,8 @@ BEGIN
             older_slots = ARRAY(SELECT slot_name FROM pg_replication_slots WHERE NOT is_altered AND NOT temporary AND starts_with(slot_name, 'slipstream_')
                 AND (database = current_database() OR slot_name IN (SELECT 'slipstream_' || relay FROM slipstream.heartbeat)));
     END IF;
-    IF EXISTS (SELECT FROM pg_publication p WHERE pubname = slipstream.get_generated_publication() AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
+    IF EXISTS (SELECT FROM pg_publication p WHERE pubname = slipstream.get_generated_publication()
+            AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
         PERFORM slipstream.execute_without_triggers(
             format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', slipstream.get_generated_publication()));
         UPDATE slipstream.capture_state SET staging_versions = (/* staging versions */);
