@@ -17,9 +17,9 @@ const (
 	Prefix = `\x`
 	// RoundedTextCode is the SQLSTATE with which slipstream.parse_stored_value rejects any other text.
 	RoundedTextCode = "22SV0"
-	// PublishedReason is the reason that the primary gives for a published table with such a type.
+	// PublishedReason is the reason that the primary gives for a published table with such a type, or whose generated columns it sends.
 	// This release ignores it. It makes a replica of an earlier one, which would copy the rounded text, refuse the table.
-	PublishedReason = "a column has a type whose text is rounded; upgrade this replica"
+	PublishedReason = "this release cannot apply one of its columns; upgrade this replica"
 )
 
 // Extensions maps the name of each such type to its extension.

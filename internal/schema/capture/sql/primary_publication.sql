@@ -190,7 +190,8 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
         'version', slipstream.get_member_version(table_oid),
         'reason', reason, 'isUnexpected', CASE WHEN reason IS NULL THEN false ELSE NOT slipstream.is_intended_refusal(table_oid) END))
     FROM (SELECT CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published')
-        WHEN slipstream.has_stored_type(table_oid) THEN '/* stored type reason */' END OFFSET 0) r(reason)
+        WHEN slipstream.has_stored_type(table_oid) OR slipstream.sends_generated_columns(table_oid)
+            THEN '/* stored type reason */' END OFFSET 0) r(reason)
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$

@@ -16,6 +16,16 @@ BEGIN
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped)), 'slipstream');
 END $$;
 
+-- Replicas of earlier releases must refuse such a table. They would take its rows from pgoutput for a sign of a wrong schema, and seed.
+CREATE OR REPLACE FUNCTION slipstream.sends_generated_columns(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped) THEN
+        RETURN false;
+    END IF;
+    RETURN (slipstream.get_generated_publication()
+        = ANY (slipstream.list_publications_in_snapshot(table_oid) || slipstream.choose_publication(table_oid))) IS TRUE;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.has_staging_columns() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'staging_xid');
