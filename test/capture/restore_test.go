@@ -19,7 +19,8 @@ const slowTableFixture = `; CREATE SCHEMA slow;
 func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: ledgerFixture + slowTableFixture + `; CREATE TABLE "a ""b"";" (id int PRIMARY KEY)`})
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: ledgerFixture + slowTableFixture + `; CREATE TABLE "a ""b"";" (id int PRIMARY KEY);
+			CREATE TABLE log (id int, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO log VALUES (1)`})
 		delay := "0"
 		runTool := func(name string, arguments ...string) {
 			t.Helper()
@@ -40,10 +41,10 @@ func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 			{command: "pg_restore --clean --single-transaction --schema=public"},
 			{command: "pg_restore --clean --jobs=2 --schema=public"},
 			{preparation: "TRUNCATE entry", command: "pg_restore --data-only --table=entry"},
-			{preparation: "TRUNCATE total, entry, slow.t", command: "pg_restore --data-only --disable-triggers"},
+			{preparation: "TRUNCATE total, entry, log, slow.t", command: "pg_restore --data-only --disable-triggers"},
 			{command: "pg_restore --clean --jobs=2", needsSeed: true, isSlow: source == "wal"},
 			{command: "pg_restore --clean --single-transaction", needsSeed: true},
-			{preparation: `DROP TABLE total, entry, "a ""b"";"; DROP SCHEMA slow CASCADE`, command: "pg_restore", needsSeed: true},
+			{preparation: `DROP TABLE total, entry, log, "a ""b"";"; DROP SCHEMA slow CASCADE`, command: "pg_restore", needsSeed: true},
 			{command: "psql --no-psqlrc --set=ON_ERROR_STOP=1 --file", needsSeed: true, isSlow: source != "wal"},
 		} {
 			c.ExecPrimary(t, transferSQL+restore.preparation)
@@ -55,7 +56,7 @@ func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 				delay = "3"
 			}
 			runTool(words[0], append(words[1:], input, "--dbname="+c.PrimaryDSN)...)
-			c.ExecPrimary(t, "INSERT INTO entry VALUES (-1, 0)")
+			c.ExecPrimary(t, "INSERT INTO entry VALUES (-1, 0); UPDATE log SET id = id + 1")
 			checkRecovery(t, c, restore.command, nil)
 			if restore.needsSeed {
 				seedCount++
@@ -63,7 +64,7 @@ func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 			checkSeeds(t, c, restore.command, seedCount, "")
 		}
 
-		c.ExecPrimary(t, `DROP TABLE total, entry, "a ""b"";"; DROP SCHEMA slow CASCADE`)
+		c.ExecPrimary(t, `DROP TABLE total, entry, log, "a ""b"";"; DROP SCHEMA slow CASCADE`)
 		runTool("pg_restore", "--section=pre-data", "--section=data", archive, "--dbname="+c.PrimaryDSN)
 		pgtest.WaitUntil(t, "the relay has completed the restored objects", func() bool {
 			_, err := queryReplica(t, c, "0", "SELECT 1 FROM total")
