@@ -204,6 +204,9 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 	if state, err := readAuditState(ctx, r.conn); err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
+	if inventory.ListedClass == constraintListsClass {
+		return r.checkConstraintLists(ctx, inventory.Keys)
+	}
 	// A removed comment keeps its description, and constraintListSub is no comment.
 	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
 		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')

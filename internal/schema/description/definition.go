@@ -74,6 +74,7 @@ type Definition struct {
 	// The remaining fields are those of capture/sql/primary_constraints.sql. Identities has attidentity by attribute number.
 	ForeignKeys, Constraints, KeyConstraint json.RawMessage
 	Identities                              map[string]string
+	ConstraintsHash                         int64
 	IsUnique, HasTriggers                   *bool
 }
 

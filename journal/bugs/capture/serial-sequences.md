@@ -13,4 +13,4 @@ Until it has arrived, which needs an upgraded relay, the function gives `55000` 
 
 **Cost.** One lookup on the primary for each described sequence. It was not measured.
 
-**What remains.** `pg_depend` and `attidentity` do not show the link, so a replica's `pg_dump` has no `OWNED BY` and no identity. No audit notices an `OWNED BY` that fired no event trigger.
+**What remains.** `pg_depend` and `attidentity` [show the link since](../../decisions/definitions/displayed-constraints.md). No audit notices an `OWNED BY` that fired no event trigger.

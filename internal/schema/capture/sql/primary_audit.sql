@@ -161,6 +161,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT 'index', oid::bigint FROM pg_class WHERE relkind IN ('i', 'I') AND relpersistence <> 't' AND relnamespace <> 99
         UNION ALL SELECT 'comment', objoid::bigint + (objsubid::bigint << 32) FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0
+        UNION ALL SELECT 'constraints', relation_oid::bigint + (hash << 32)
+            FROM slipstream.hash_constraint_lists(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'))
         UNION ALL SELECT 'label', oid::bigint FROM pg_enum
         UNION ALL SELECT 'policy', oid::bigint FROM pg_policy
         UNION ALL SELECT 'check', oid::bigint FROM pg_constraint WHERE contypid <> 0
@@ -202,9 +204,9 @@ BEGIN
     INTO hashes, lists
     -- The statistics reveal an object that was created and dropped since the last audit. Temporary objects
     -- move those of pg_class and pg_proc all the time. Labels and replication entries follow their parents.
-    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check,index,comment}'::text[],
+    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check,index,comment,constraints}'::text[],
             '{pg_publication_rel,pg_inherits,NULL,pg_namespace,pg_enum,pg_policy,pg_extension,pg_cast,pg_operator,pg_collation,pg_ts_dict,pg_ts_config,
-                pg_enum,pg_publication_rel,NULL,NULL,pg_description}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
+                pg_enum,pg_publication_rel,NULL,NULL,pg_description,NULL}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
         LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),
         LATERAL (SELECT coalesce(keys_hash, 0) + coalesce(pg_stat_get_tuples_deleted(counted_catalog), 0)
             + CASE class WHEN 'relation' THEN pg_stat_get_tuples_deleted('pg_rewrite'::regclass) ELSE 0 END) h(hash);

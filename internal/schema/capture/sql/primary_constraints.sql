@@ -25,12 +25,24 @@ BEGIN
         WHERE i.indisunique AND conrelid = i.indrelid AND conindid = i.indexrelid AND contype IN ('p', 'u')));
 END $$;
 
+-- A positive hash for each of the relations that has a constraint, an identity column or a trigger. An audit compares it, and needs no lock.
+CREATE OR REPLACE FUNCTION slipstream.hash_constraint_lists(oids oid[]) RETURNS TABLE (relation_oid oid, hash bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT owner, sum(part & 2147483647) % 2147483647 + 1 FROM (
+        SELECT conrelid, hashtext(ROW(oid, conname, convalidated, condeferrable, condeferred, conparentid, coninhcount)::text COLLATE "C")
+        FROM pg_constraint WHERE conrelid = ANY (oids)
+        UNION ALL SELECT attrelid, hashint4(attnum * 256 + attidentity::int) FROM pg_attribute WHERE attrelid = ANY (oids) AND attidentity <> ''
+        UNION ALL SELECT DISTINCT tgrelid, 1 FROM pg_trigger WHERE tgrelid = ANY (oids) AND NOT tgisinternal AND tgparentid = 0) parts(owner, part)
+    GROUP BY owner;
+END $$;
+
 -- One entry for each relation. Release bbbd2b3 reads foreignKeys, which has those that are not inherited.
 CREATE OR REPLACE FUNCTION slipstream.describe_constraint_lists(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', 'comment', t.oid, -1, t.oid, jsonb_build_object(
         'foreignKeys', coalesce(foreign_keys, '[]'), 'constraints', coalesce(others, '[]'),
+        'constraintsHash', coalesce((SELECT hash FROM slipstream.hash_constraint_lists(ARRAY[t.oid])), 0),
         'identities', (SELECT coalesce(jsonb_object_agg(attnum, attidentity), '{}') FROM pg_attribute
             WHERE attrelid = t.oid AND attnum > 0 AND attidentity <> '' AND NOT attisdropped),
         'hasTriggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND NOT tgisinternal AND tgparentid = 0 OFFSET 0)))

@@ -1,0 +1,53 @@
+# Showing constraints without enforcing them
+
+## Problem
+
+Tools derive joins and models from keys, defaults and identity. Apply must stay free of them: it merges and reorders rows, and truncates and copies single tables.
+
+The first design had only foreign keys, as rows of `pg_constraint` that a background task added. They were missing for about a second after DDL and while an index was built.
+`information_schema.referential_constraints` had no referenced constraint, so the usual join found none. Unique indexes, identity, `CHECK`, the `NOT NULL` rows of 18 and defaults with a user's function were missing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Real constraints, `NOT VALID` or `NOT ENFORCED` | `TRUNCATE` of a referenced table fails, they need a unique index, and the executor enforces even a `NOT VALID` check. Only 18 has `NOT ENFORCED`. |
+| Rows in the catalogs themselves | DDL acts on them: `ATTACH PARTITION` clones a foreign key, and a sequence follows its table's owner and schema. The relation cache of 18 reads `CHECK` rows even under `relchecks = 0`. |
+| A view in place of a catalog | It lacks `tableoid`, which broke `pg_dump`, and `'pg_class'::regclass` would name the view. |
+| An inheritance child of the catalog | Chosen. A query of `pg_constraint` returns the child's rows, while the server's own lookups scan only the parent. So no planner rule, executor check or DDL can see them. |
+| Also set `relhastriggers` and `relchecks`, which `\d` needs | `VACUUM` resets the first, and the second makes the server look for the rows. |
+
+`pg_get_constraintdef` is such a lookup, so an inlined SQL function replaces it. A `CHECK` or default is parsed on an empty table and kept as a tree, because the primary's text is outdated by the next rename.
+
+Two flags must be in the real catalogs:
+
+- **`indisunique`, with `indimmediate` cleared.** The executor then only collects rows for a deferred trigger, which does not exist, and the planner's proofs all need an immediate index. An index build would check it, so the flag is cleared around DDL.
+- **`attidentity`.** `UPDATE` rejects any assignment of an `ALWAYS` column. Omitting the column from `SET` was the first plan, and is wrong: `SET id = DEFAULT`, or a merged `DELETE` and `INSERT`, changes it. The statement now deletes and inserts exactly those rows,
+  which costs a second lookup for each updated row of a table with such a column outside its key. That cost was not measured.
+
+Foreign keys still move to the real catalog in the background, because the planner estimates joins on several columns from them. Moving is invisible to a query.
+
+The lists travel as a comment on column -1. A class of its own would have broken the seed of an older replica from a newer peer.
+
+## Wrong guesses
+
+- `referential_constraints` lists a partition's inherited foreign key twice on a standby, once with NULLs. Equality needed the same two dependencies.
+- Refreshing everything for each touched table raised the store's CPU time for 150 `ADD COLUMN` with writes from 1.1 s to 1.7 s. Refreshing only what the change can affect gave 1.3 s.
+- A repeated description of an expression index was ignored as already checked, and one by OID missed an index after `REINDEX CONCURRENTLY`. An upgrade now requests all indexes of a table.
+
+## Cost
+
+One run each, on PostgreSQL 18 and three shared CPUs. Each case is one transaction.
+
+| Commands | Primary, before and after | Store's CPU time, before and after |
+|---|---|---|
+| 150 `CREATE TABLE` with five constraints, each with an insert | 1.9 s, 2.8 s | 2.7 s, 3.6 s |
+| 150 `ADD COLUMN`, each with an insert | 0.9 s, 1.4 s | 1.1 s, 1.3 s |
+| 200 `ADD COLUMN ... NOT NULL` on one table | 1.6 s, 2.4 s | 0.4 s, 0.4 s |
+| 200 partitions with a foreign key and a `CHECK` | 1.9 s, 2.7 s | 1.2 s, 1.6 s |
+
+Each command describes all constraints of its table, as it does all indexes, so a loop on one table is quadratic in their number.
+
+## Not done
+
+Exclusion constraints, `relkind` of materialized views, and comments on other objects than relations and columns. Triggers could be rows of a child too, but `pg_get_triggerdef` would need their parsed conditions, so `pg_trigger` is refused instead.

@@ -1,0 +1,31 @@
+# Refusing only the dumps that would be incomplete
+
+## Problem
+
+`pg_dump` of a replica exited 0 without triggers, `CHECK`, identity and, before 18, foreign keys. It dumped a materialized view as a table. A dump of data failed on sequences.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse `application_name = pg_dump` | It refuses dumps of data, and a connection string defeats it. |
+| Let the guard of `pg_trigger` fail the dump | A dump of data reads that catalog too, and most omissions are no triggers. |
+| A guard on `pg_attrdef`, which only a schema dump reads | The statement logs of 14, 15 and 18 showed that `pg_dump` skips that query if no table has a default. `pg_dump -s -x -t plain` then has no query that a dump of data lacks. |
+| Recognize `pg_dump` by its queries, and edit them | Chosen. With `atthasdef` always true, each schema dump queries the defaults of exactly the tables that it dumps, and that query is the place to refuse. |
+
+The same edits give a dump of data the primary's `relkind` and `relpersistence`, and hide the schema `slipstream`. The edits match the text of `pg_dump` 14 to 18. The differential test fails on a version whose text differs.
+
+What a dump would lack is mostly unknown to the store: a comment on a function, default privileges, an event trigger. Capturing those would cost every DDL command or every probe, and some fire no event trigger.
+So the replica asks the primary once for each schema dump. The query lists the kinds that a store reproduces, and counts everything else. Triggers, `CHECK` constraints and indexes are also checked in the dump's own snapshot.
+
+## Limits
+
+- An omission that the primary has removed since the dump's snapshot is not seen, unless it is one of those three.
+- An omission that belongs to no table refuses every schema dump, also one with `--table`. The queries do not reveal which other objects are selected.
+- `--section=data` reads the definitions, and so counts as a schema dump.
+- A dump without tables, functions and types is recognized only by its query of column privileges.
+
+## Changed contract
+
+A schema dump that used to succeed with omissions now fails. Reading `pg_db_role_setting`, four columns of `pg_authid`, and `pg_trigger` while the primary has a trigger gives `55000`.
+The guard of `pg_trigger` is moved on and off the catalog, and does not test a condition: a cached plan would keep the condition's old result.
