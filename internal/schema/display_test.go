@@ -118,3 +118,18 @@ func TestAuditFollowsConstraintsIdentitiesAndTriggers(t *testing.T) {
 	}
 	p.checkRefused("TABLE pg_trigger", "triggers are not replicated")
 }
+
+func TestCheckThatTheStoreCannotParseCostsOnlyItsText(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE FUNCTION information_schema.primary_only() RETURNS int RETURN 1; CREATE TABLE item (id int PRIMARY KEY)")
+	p.run(`ALTER TABLE item ADD CONSTRAINT missing CHECK (id <> information_schema.primary_only());
+		DO $$ BEGIN EXECUTE format('ALTER TABLE item ADD CONSTRAINT large CHECK (id::text <> %L)', repeat('x', 1 << 20)); END $$;
+		INSERT INTO item VALUES (2)`)
+	p.checkOnEverySeed(func() {
+		p.checkSameResult("SELECT id::text FROM item UNION ALL SELECT conname FROM pg_constraint WHERE conrelid = 'item'::regclass")
+		actual := p.queryLines(p.reader, "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname IN ('large', 'missing')")
+		if len(actual) != 2 || !strings.Contains(actual[0], "primary_only") || !strings.Contains(actual[1], "exceeds 1 MiB") {
+			t.Errorf("the definitions are %.200q", actual)
+		}
+	})
+}

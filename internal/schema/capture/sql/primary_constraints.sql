@@ -3,17 +3,22 @@
 -- properties are columns of pg_constraint. Except for a foreign key, those that have their usual values are omitted.
 CREATE OR REPLACE FUNCTION slipstream.describe_constraint(k pg_constraint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    fields jsonb := to_jsonb(k);
+    tree pg_node_tree := k.conbin;
+    fields jsonb;
     usual CONSTANT jsonb := '{"contype": null, "condeferrable": false, "condeferred": false, "convalidated": true, "conenforced": true,
         "conperiod": false, "conislocal": true, "coninhcount": 0, "connoinherit": false,
         "confupdtype": " ", "confdeltype": " ", "confmatchtype": " "}';
 BEGIN
+    k.conbin := NULL;
+    fields := to_jsonb(k);
     RETURN jsonb_strip_nulls(jsonb_build_object('name', k.conname, 'columns', k.conkey,
         'table', nullif(k.confrelid, 0)::bigint, 'referencedColumns', k.confkey, 'deleteColumns', fields -> 'confdelsetcols',
         'index', CASE k.contype WHEN 'f' THEN k.conindid::bigint END,
         'parent', (SELECT jsonb_build_object('table', conrelid::bigint, 'name', conname) FROM pg_constraint WHERE oid = k.conparentid),
         -- ALTER COLUMN TYPE gives a constraint a new OID and can leave its text as it was.
-        'version', CASE k.contype WHEN 'c' THEN k.oid::bigint END, 'check', slipstream.deparse_expression(k.conbin, k.conrelid),
+        'version', CASE k.contype WHEN 'c' THEN k.oid::bigint END,
+        'check', CASE WHEN octet_length(tree) > 1 << 20 THEN '/* not replicated: its parsed form exceeds 1 MiB */'
+            ELSE slipstream.deparse_expression(tree, k.conrelid) END,
         'properties', (SELECT jsonb_object_agg(key, fields -> key) FROM jsonb_each(usual) WHERE k.contype = 'f' OR fields -> key <> value)));
 END $$;
 
@@ -71,8 +76,9 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.list_trigger_relations(event text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF event = 'sql_drop' THEN
-        RETURN ARRAY(SELECT to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid FROM pg_event_trigger_dropped_objects()
-            WHERE object_type = 'trigger' AND NOT is_temporary AND (original OR normal));
+        RETURN ARRAY(SELECT (SELECT oid FROM pg_class WHERE relname = address_names[2]::name
+                AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = address_names[1]::name))
+            FROM pg_event_trigger_dropped_objects() WHERE object_type = 'trigger' AND NOT is_temporary AND (original OR normal));
     END IF;
     RETURN ARRAY(SELECT (SELECT tgrelid FROM pg_trigger WHERE oid = objid) FROM pg_event_trigger_ddl_commands()
         WHERE classid = 'pg_trigger'::regclass AND command_tag = 'CREATE TRIGGER' AND NOT in_extension);

@@ -42,8 +42,10 @@ BEGIN
     RAISE SQLSTATE 'SS001';
 EXCEPTION WHEN SQLSTATE 'SS001' THEN
     RETURN tree;
-WHEN syntax_error_or_access_rule_violation OR data_exception OR feature_not_supported OR invalid_schema_name OR program_limit_exceeded
-    OR unsafe_new_enum_value_usage OR object_not_in_prerequisite_state OR integrity_constraint_violation THEN
+WHEN OTHERS THEN
+    IF sqlstate ~ '^(08|25|40|53|55P03|57|58030|XX00[12])' THEN -- Another attempt might not have these, as in pgclient.DescribeFailure.
+        RAISE;
+    END IF;
     RETURN NULL;
 END $$;
 
@@ -81,17 +83,17 @@ BEGIN
         FROM missing WHERE array_position(own_columns || referenced_columns, NULL) IS NULL AND (referenced_oid IS NOT NULL OR NOT description ? 'table')),
     -- The partitions of a table share the trees.
     parsed AS MATERIALIZED (
-        SELECT jsonb_agg(to_jsonb(c)) AS members, CASE WHEN min(description ->> 'check') IS NOT NULL
-            THEN slipstream.parse_displayed_expression(min(table_oid), min(description ->> 'check'), NULL) END AS tree
-        FROM complete c GROUP BY tree_key)
-    INSERT INTO slipstream.displayed_constraint SELECT k.* FROM parsed, jsonb_array_elements(members) m, LATERAL (
+        SELECT *, CASE WHEN description ? 'check' AND row_number() OVER (PARTITION BY tree_key) = 1
+            THEN slipstream.parse_displayed_expression(table_oid, description ->> 'check', NULL) END AS own_tree FROM complete),
+    shared AS (SELECT *, first_value(own_tree) OVER (PARTITION BY tree_key ORDER BY own_tree IS NULL) AS tree FROM parsed)
+    INSERT INTO slipstream.displayed_constraint SELECT k.* FROM shared, LATERAL (
         SELECT '{"contype": "f", "condeferrable": false, "condeferred": false, "convalidated": true, "conenforced": true, "conperiod": false,
                 "conislocal": true, "coninhcount": 0, "connoinherit": false, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
                 "contypid": 0, "conindid": 0, "conparentid": 0, "connamespace": 0}'
-            || (m #> '{description,properties}') || jsonb_build_object('oid', pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index'),
-                'conname', m -> 'name', 'conrelid', m -> 'table_oid', 'confrelid', coalesce(m ->> 'referenced_oid', '0'),
-                'conkey', m -> 'own_columns', 'confkey', m -> 'referenced_columns', 'description', m -> 'description',
-                'confdelsetcols', slipstream.find_column_numbers((m ->> 'table_id')::oid, (m ->> 'table_oid')::oid, m #> '{description,deleteColumns}'))
+            || (description -> 'properties') || jsonb_build_object('oid', pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index'),
+                'conname', name, 'conrelid', table_oid, 'confrelid', coalesce(referenced_oid, 0), 'conkey', own_columns,
+                'confkey', referenced_columns, 'description', description,
+                'confdelsetcols', slipstream.find_column_numbers(table_id, table_oid, description -> 'deleteColumns'))
         OFFSET 0) f(fields), jsonb_populate_record(slipstream.make_constraint_row(tree), fields) k;
 
     UPDATE slipstream.displayed_constraint d SET (connamespace, conindid, conparentid) = (schema_oid, index_oid, parent_oid) FROM (
