@@ -128,7 +128,8 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 	return err
 }
 
-// releaseScriptMember lets the first description of o replace what the store's script has created. A member that is in use remains one.
+// releaseScriptMember lets the first description of o replace what the store's script has created. An operator that is in use
+// is adopted instead, because it has no code of its own. Any other member that is in use remains one.
 func (r *reconciler) releaseScriptMember(ctx context.Context, extension, o *object) error {
 	var identity string
 	switch o.Class {
@@ -142,7 +143,14 @@ func (r *reconciler) releaseScriptMember(ctx context.Context, extension, o *obje
 	default:
 		return nil
 	}
-	_, err := r.tryExec(ctx, "ALTER EXTENSION %s DROP %s; DROP %[2]s RESTRICT", sqltext.QuoteIdentifier(extension.Name), identity)
+	release := fmt.Sprintf("ALTER EXTENSION %s DROP %s", sqltext.QuoteIdentifier(extension.Name), identity)
+	failure, err := r.tryExec(ctx, "%s; DROP %s RESTRICT", release, identity)
+	if failure == "" || err != nil || o.Class != description.ClassOperator {
+		return err
+	}
+	if failure, err = r.tryExec(ctx, "%s", release); failure == "" {
+		r.scripts.releasedOperators = append(r.scripts.releasedOperators, o)
+	}
 	return err
 }
 
@@ -207,6 +215,13 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 			return false, nil
 		}
 		return true, r.adoptRelation(ctx, o)
+	}
+	if slices.Contains(r.scripts.releasedOperators, o) {
+		oid, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT $1::text::regoperator::oid", o.Signature)
+		if o.setStoreOID(oid); err != nil {
+			return false, err
+		}
+		return true, r.setOwner(ctx, o)
 	}
 	if !o.Member {
 		return false, r.renameFormerMember(ctx, o)

@@ -51,3 +51,16 @@ func TestCastAndOperatorThatLeaveTheirExtensionNeedNoSeed(t *testing.T) {
 	p.run("DROP EXTENSION citext CASCADE")
 	p.checkMatch()
 }
+
+func TestUsedOperatorThatLeavesItsExtensionNeedsNoSeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION citext; CREATE TABLE account (name citext PRIMARY KEY); INSERT INTO account VALUES ('Ann'), ('bob');
+		CREATE VIEW matching AS SELECT name FROM account WHERE name ~ citext 'A'; CREATE INDEX ON account (name) WHERE name ~ citext 'A'`)
+	p.run("ALTER EXTENSION citext DROP OPERATOR = (citext, citext); ALTER EXTENSION citext DROP OPERATOR ~ (citext, citext)")
+	p.run("INSERT INTO account VALUES ('Max')")
+	p.checkSameResult("SELECT name::text FROM account WHERE name = 'BOB' UNION ALL SELECT name::text FROM matching")
+	p.run("DROP OPERATOR ~ (citext, citext) CASCADE")
+	p.checkSameResult("SELECT concat(to_regoperator('~(citext,citext)'), to_regclass('matching'))")
+	p.run("DROP TABLE account; DROP EXTENSION citext CASCADE")
+	p.checkMatch()
+}

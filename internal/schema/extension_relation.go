@@ -20,6 +20,8 @@ type scriptEffects struct {
 	adoptable map[uint32]bool
 	// altered are the existing relations that a script can have altered.
 	altered []*object
+	// releasedOperators have left their extension, and keep the object that its script has created.
+	releasedOperators []*object
 }
 
 // lockedRelationsSQL lists the relations that this transaction has locked in order to write or alter them, each

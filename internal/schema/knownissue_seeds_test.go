@@ -7,9 +7,9 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestKnownIssueUsedOperatorThatLeavesItsExtensionCausesSeed(t *testing.T) {
+func TestKnownIssueUsedFunctionThatLeavesItsExtensionCausesSeed(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE EXTENSION citext")
-	p.exec("ALTER EXTENSION citext DROP OPERATOR = (citext, citext)")
+	p.exec("ALTER EXTENSION citext DROP FUNCTION citext_eq")
 	testsupport.ExpectKnownIssue(t, "Needless seeds", description.ErrReseed.Error(), p.replay())
 }

@@ -10,4 +10,6 @@
 
 **Cost.** That statement scans `pg_cast` and `pg_operator`.
 
-**Remains.** Replicas still seed if another object depends on it, such as a view or an operator class on an operator. Keeping the script's object would let apply reach what is now a user's code.
+**An operator in use.** It cannot be dropped, so the store keeps the script's. That was first thought to let apply reach a user's code, but an operator only names a function, which is still a member.
+
+**Remains.** Replicas still seed for a function that apply can reach, because a later replacement would run as the store's superuser, and for a cast that another cast depends on.
