@@ -13,7 +13,8 @@ import (
 
 // The primary does not describe an object again when the cause of its refusal, which lies in another one, ends.
 
-// retryRefusedColumns gives its type to each column that has text in place of a row type which the store now has.
+// retryRefusedColumns gives its type to each column that has text in place of a row type which the store now has,
+// or of a domain over it.
 func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 	var rowTypes []uint32
 	for _, o := range slices.Concat(r.changed, r.dropped) {
@@ -25,9 +26,21 @@ func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 		return nil
 	}
 	columns, err := r.load(ctx, "class = 'column' AND error <> ''")
+	if err != nil {
+		return err
+	}
+	absent, err := r.load(ctx, "class IN ('type', 'function') AND error <> '' AND store_oid = 0")
 	// A child's column follows its parent's, and a row type can contain another.
 	for isProgressing := true; isProgressing && err == nil; {
 		isProgressing = false
+		for _, o := range absent {
+			usesRowType := slices.ContainsFunc(o.Bindings, func(b description.Binding) bool { return b.IsType && slices.Contains(rowTypes, b.OID) })
+			if err == nil && o.storeOID == 0 && !o.Member && usesRowType {
+				if err = r.retryAbsentObject(ctx, o); o.storeOID != 0 {
+					rowTypes, isProgressing = append(rowTypes, o.OID), true
+				}
+			}
+		}
 		for _, column := range columns {
 			if err == nil && column.failure != "" && column.Generated == "" && column.previous != nil && slices.Contains(rowTypes, column.Type.OID) {
 				if err = r.retryColumn(ctx, column); column.failure == "" {
@@ -35,6 +48,22 @@ func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 				}
 			}
 		}
+	}
+	return err
+}
+
+// retryAbsentObject creates a type with its constraints, or a function. Their bindings reveal a text that a rename has outdated.
+func (r *reconciler) retryAbsentObject(ctx context.Context, absent *object) error {
+	checks, err := r.listChildren(ctx, absent.OID, description.ClassCheck)
+	for _, o := range append([]*object{absent}, checks...) {
+		if err != nil || o != absent && absent.storeOID == 0 {
+			break
+		}
+		if o.received == nil {
+			r.changed = append(r.changed, o)
+		}
+		o.received = o.fields
+		_, err = r.reconcileObject(ctx, o, true)
 	}
 	return err
 }

@@ -25,6 +25,23 @@ func TestRefusalOfARowTypeUserEndsWithItsCause(t *testing.T) {
 	testsupport.ExpectKnownIssue(t, "A refusal outlasts its cause", "needs a seed", err)
 }
 
+func TestRefusalOfADomainOverARowTypeEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+		CREATE TABLE invoice (id int PRIMARY KEY, gross int GENERATED ALWAYS AS (add_tax(id)) STORED);
+		CREATE DOMAIN issued AS invoice NOT NULL CHECK ((VALUE).id > 0); CREATE DOMAIN batch AS issued[];
+		CREATE TABLE history (id int PRIMARY KEY, old_row issued, others batch); INSERT INTO history VALUES (1, (1, 2), '{"(3,4)"}');
+		CREATE FUNCTION get_gross(issued) RETURNS int RETURN $1.gross; REVOKE ALL ON FUNCTION get_gross FROM PUBLIC`)
+	p.checkRefused("TABLE history", "add_tax")
+	p.run("ALTER TABLE invoice ALTER gross DROP EXPRESSION")
+	p.copyTables()
+	p.checkSameResult("SELECT concat(get_gross(old_row), others, has_function_privilege('public', 'get_gross(issued)', 'EXECUTE')) FROM history")
+	checkError(t, p.reader, "SELECT (0, 1)::issued", "violates check constraint")
+	checkError(t, p.reader, "SELECT NULL::issued", "does not allow null values")
+	p.run("DROP DOMAIN issued CASCADE")
+	p.checkMatch()
+}
+
 func TestIndexIsBuiltOnceItsFunctionIsPure(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE FUNCTION double(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN $1 * 2; END';

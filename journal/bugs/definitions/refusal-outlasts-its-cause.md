@@ -7,13 +7,14 @@
 **Cause.** The store tried an object again only when the primary described it again, and those commands describe only the other object.
 
 **Fix.** After a column is dropped or gets a new type or expression, the store converts the `text` placeholders of that row type, also in partitions and through further composite types, and copies their tables.
+It creates the domains over that row type, with their constraints, and the functions that it lacked for such a domain.
 After a function changes, it checks the expressions of the indexes that were refused for a user's code, and builds those that pass.
 
 **Tests.** `TestRefusalOfARowTypeUserEndsWithItsCause`, `TestIndexIsBuiltOnceItsFunctionIsPure`.
 
 **Cost.** One lookup in a partial index for each such command.
 
-**Open.** PostgreSQL cannot change the type of a column that a view or policy uses. That table stays refused, and the error says that it needs a seed. A domain or function with the row type is not tried again.
+**Open.** PostgreSQL cannot change the type of a column that a view or policy uses. That table stays refused, and the error says that it needs a seed.
 
 **Failed attempt.** In SQL on a store: replace the view by a stub, change the column's type, and restore the view from the store's definition. That fails for `SELECT *`, because a view's column cannot change its type.
 For `r::text IS NULL` it succeeds with a wrong view: the store has dropped the cast of its `text` placeholder, and `r IS NULL` also holds for a row of nulls. The described text is no alternative, because a rename outdates it. Policies, domains and functions were not tried.
