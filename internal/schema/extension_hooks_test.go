@@ -47,7 +47,16 @@ func TestTablesThatAPreloadedExtensionManagesAreRefused(t *testing.T) {
 		p.checkSameResult("SELECT t::text FROM " + name + " t")
 	}
 
-	p.run("INSERT INTO chunks.by_oid VALUES ('plain')")
+	probe := func() string {
+		version, err := capture.ProbeCatalogs(t.Context(), p.primary)
+		p.must(err)
+		return version
+	}
+	before := probe()
+	if p.exec("INSERT INTO chunks.by_oid VALUES ('plain')"); probe() == before {
+		t.Error("the probe misses that the extension has taken over a published table")
+	}
+	p.run("SELECT")
 	p.checkRefused("TABLE plain", "the extension tcn manages it")
 	p.run("SELECT")
 	if pgtest.QueryValue[bool](t, p.primary, "SELECT slipstream.is_published('plain'::regclass)") {

@@ -22,8 +22,9 @@ after a short test, which costs 0.45 ms for each such command.
 The primary decides, not each store. A store that preloads the library would still lack the extension's state, whose `regclass` values are OIDs of the primary,
 and the chunks would have to be published and altered. An operator whose stores do run the extension says so with `slipstream_capture.passive_extensions`.
 
-The probe before each heartbeat does not run this query, which reads up to twenty tables of TimescaleDB. So a takeover that writes no system catalog is found by the periodic audit.
-An exclusive lock on one of those tables delays audits, and after 700 ms fails the capture of a concurrent command.
+A takeover can write no system catalog, so the probe runs this query too, except for TimescaleDB, which takes no published table. On pgoutput a probe precedes each commit.
+On the wal source it precedes only heartbeats, and closing that window would need the decoder to mark each commit that writes the extension's tables.
+An exclusive lock on one of the extension's tables delays audits, and after 700 ms fails the capture of a concurrent command.
 
 ## A seed for each new chunk
 

@@ -16,6 +16,16 @@ BEGIN
     RETURN (SELECT /* convertible table condition */ FROM pg_class c WHERE c.oid = table_oid);
 END $$;
 
+-- The published tables that an extension has taken over, which can write no system catalog. TimescaleDB takes none, and has many tables to read.
+CREATE OR REPLACE FUNCTION slipstream.probe_managed_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM (/* hooking extensions */) e WHERE extname <> 'timescaledb') THEN
+        RETURN '{}';
+    END IF;
+    RETURN ARRAY(SELECT oid FROM slipstream.list_managed_relations(
+        ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */))) ORDER BY oid);
+END $$;
+
 -- Whether an audit has seen the relation, or none has run. Otherwise replicas can lack it, so a relay must not publish it by itself.
 CREATE OR REPLACE FUNCTION slipstream.is_audited(relation_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -73,7 +73,7 @@ DECLARE
     base_age bigint := age('3'::xid);
     temporary_schemas oid[] := ARRAY(SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'));
 BEGIN
-    RETURN concat_ws(' ', slipstream.probe_relation_rows(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
+    RETURN concat_ws(' ', slipstream.probe_relation_rows(), slipstream.probe_managed_tables(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
         WITH temporary_table AS (SELECT oid FROM pg_class WHERE relpersistence = 't')
         SELECT ctid, xmin FROM pg_proc WHERE pronamespace <> ALL (temporary_schemas)
         UNION ALL SELECT ctid, xmin FROM pg_type WHERE typtype IN ('e', 'd', 'r')
