@@ -28,9 +28,8 @@ type RouterConfig struct {
 // History is what the replica knows of the primary's history. It contains every snapshot that has been published so far.
 type History struct {
 	change.Lineage
-	// DiscontinuedAt is when the log could not continue an earlier store with the same change.History, or zero.
-	// The primary may then have been restored, and have used the positions of lost commits again.
-	DiscontinuedAt snapshot.Instant
+	// SeededAt is when the store was seeded. A restore of the primary before that uses the positions of lost commits again, and leaves no trace.
+	SeededAt snapshot.Instant
 }
 
 var errRouterDenied = &pgwire.Error{Code: pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection,

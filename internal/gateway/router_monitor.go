@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/snapshot"
 	"slipstream/internal/textfile"
 )
 
@@ -96,9 +97,10 @@ func (s *session) serveMonitor(adminURL string) {
 }
 
 func (s *Server) getRouterStatus() routerlink.Status {
-	published := s.config.Publisher.GetStatus()
+	published, history := s.config.Publisher.GetStatus(), s.config.Routers.GetHistory()
 	status := routerlink.Status{DefaultMaxStaleness: s.DefaultMaxStaleness(),
-		Point: routerlink.Point{History: s.config.Routers.GetHistory().History, Position: published.Position}}
+		SeedID: int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
+		Point: routerlink.Point{History: history.History, Position: published.Position}}
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness
 	}

@@ -84,8 +84,8 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	}
 	history := s.server.config.Routers.GetHistory()
 	err := history.CheckPosition(seen.History, seen.Position)
-	if at := history.DiscontinuedAt; err == nil && seen.History == history.History && at != 0 && snapshot.Now().Sub(at) < attach.SeenAge {
-		err = errors.New("the replica has had to seed since then, as after a restore of the primary")
+	if err == nil && seen.History == history.History && snapshot.Now().Sub(history.SeededAt) < attach.SeenAge {
+		err = errors.New("the replica has been seeded since, and no other one proves that the primary was not restored")
 	}
 	if err != nil {
 		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.

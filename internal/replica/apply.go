@@ -77,7 +77,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
-	s.historyTracker.noteStart(start.History)
+	s.historyTracker.noteStart(start.History, s.getSeedStatePath())
 	relayConfig.OnLineage = s.historyTracker.setLineage
 	// No later record corrects a definition that the seed has read and a failover has lost.
 	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd

@@ -1,12 +1,13 @@
 package replica
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
-	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/snapshot"
 )
@@ -27,9 +28,9 @@ type historyTracker struct {
 	current atomic.Pointer[gateway.History] // written under mutex
 
 	mutex sync.Mutex
-	// lostHistory is that of the latest store that the log could not continue, at lostAt.
-	lostHistory change.History
-	lostAt      snapshot.Instant
+	// seedTime is that of the seed's file, and seededAt the same on the monotonic clock.
+	seedTime time.Time
+	seededAt snapshot.Instant
 }
 
 func (h *historyTracker) getHistory() gateway.History {
@@ -40,29 +41,25 @@ func (h *historyTracker) getHistory() gateway.History {
 }
 
 // noteStart precedes the snapshots of a store on history, whose forks are unknown until a relay answers.
-func (h *historyTracker) noteStart(history change.History) {
-	if h.getHistory().History != history {
-		h.setLineage(change.Lineage{History: history})
+func (h *historyTracker) noteStart(history change.History, seedStatePath string) {
+	seedTime := time.Now()
+	if info, err := os.Stat(seedStatePath); err == nil {
+		seedTime = info.ModTime()
 	}
+	h.mutex.Lock()
+	if !seedTime.Equal(h.seedTime) {
+		h.seedTime, h.seededAt = seedTime, snapshot.Now()-snapshot.Instant(max(0, time.Since(seedTime)))
+	}
+	h.mutex.Unlock()
+	lineage := h.getHistory().Lineage
+	if lineage.History != history {
+		lineage = change.Lineage{History: history}
+	}
+	h.setLineage(lineage)
 }
 
 func (h *historyTracker) setLineage(lineage change.Lineage) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	next := &gateway.History{Lineage: lineage}
-	if lineage.History == h.lostHistory {
-		next.DiscontinuedAt = h.lostAt
-	}
-	h.current.Store(next)
-}
-
-func (h *historyTracker) noteSeed(cause error) {
-	if !relay.NeedsSeed(cause) { // A restore of the primary can show as a gap.
-		return
-	}
-	lineage := h.getHistory().Lineage
-	h.mutex.Lock()
-	h.lostHistory, h.lostAt = lineage.History, snapshot.Now()
-	h.mutex.Unlock()
-	h.setLineage(lineage)
+	h.current.Store(&gateway.History{Lineage: lineage, SeededAt: h.seededAt})
 }

@@ -179,7 +179,6 @@ func (s *supervisor) keepStore(err error) {
 func (s *supervisor) requireSeed(cause error) {
 	s.logger.Warn("the replica has to seed", "reason", cause)
 	s.seedCause = cause
-	s.historyTracker.noteSeed(cause)
 	s.withdraw(admin.ReplicaSeeding, cause.Error())
 	_ = s.discardSeed() // seedStore repeats it.
 }

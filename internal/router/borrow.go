@@ -133,7 +133,8 @@ func (s *session) waitForClaim(r *replica, request claim, deadline time.Time) (*
 		case <-ticker.C:
 		}
 		var err error
-		switch state := s.server.fleet.view.Load().states.Find(r.id); {
+		view := s.server.fleet.view.Load()
+		switch state := view.states.Find(r.id); {
 		case s.isCanceled.Load():
 			err = pgwire.ErrCanceledByUser
 		case state == nil || !state.IsServing || s.server.stopped.Err() != nil || !request.mayOpen && !r.connections.hasConnections(s.pool):
@@ -141,6 +142,8 @@ func (s *session) waitForClaim(r *replica, request claim, deadline time.Time) (*
 		case time.Now().After(deadline):
 			err = &pgwire.Error{Code: pgerrcode.TooManyConnections, Hint: "Shorten the transactions, or raise the router's --pool-size.",
 				Message: fmt.Sprintf("none of the router's connections to replica %s became free within %s", r.address, s.server.config.ConnectTimeout)}
+		case s.routing.HasAlternative(view.states, func(id routing.ReplicaID) bool { return view.find(id).connections.hasCapacity() }):
+			err = errReplicaUnusable
 		default:
 			continue
 		}

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
 	"slices"
@@ -21,7 +22,8 @@ const (
 	// forgetTime is how long a discovered replica stays while it neither answers nor is listed.
 	forgetTime = 10 * time.Minute
 	// maxFleetSize bounds both the replicas and the relays that discovery follows.
-	maxFleetSize = 1024
+	maxFleetSize        = 1024
+	maxEarlierWitnesses = 64
 )
 
 // fleet is the set of replicas.
@@ -31,8 +33,33 @@ type fleet struct {
 	mutex    sync.Mutex
 	replicas []*replica
 	lastID   routing.ReplicaID
+	// witnesses has the present and earlier stores of the replicas.
+	witnesses map[storeID]routing.Witness
 	// discoveryError is set while no relay answers.
 	discoveryError error
+}
+
+type storeID struct {
+	replica routing.ReplicaID
+	seedID  int64
+}
+
+// recordWitness requires mutex.
+func (f *fleet) recordWitness(id storeID, witness routing.Witness) {
+	if f.witnesses == nil {
+		f.witnesses = map[storeID]routing.Witness{}
+	}
+	if f.witnesses[id] = witness; len(f.witnesses) > len(f.replicas)+maxEarlierWitnesses {
+		delete(f.witnesses, slices.MinFunc(slices.Collect(maps.Keys(f.witnesses)), func(a, b storeID) int {
+			return f.witnesses[a].FreshAt.Compare(f.witnesses[b].FreshAt)
+		}))
+	}
+}
+
+func (f *fleet) listWitnesses() []routing.Witness {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Collect(maps.Values(f.witnesses))
 }
 
 // fleetView is immutable. Its two lists have the same order.

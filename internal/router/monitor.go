@@ -136,7 +136,7 @@ func (m *monitor) exchangeProbes(ctx context.Context) error {
 		} else {
 			roundTrip = min(measured, time.Duration(roundTripGrowth*float64(roundTrip)))
 		}
-		m.noteStatus(status, roundTrip)
+		m.noteStatus(status, sentAt, roundTrip)
 		for isDue := false; !isDue; {
 			select {
 			case <-ticker.C:
@@ -175,7 +175,7 @@ func (m *monitor) noteSilence(cause error) {
 	m.replica.connections.wakeActive(func(*connection) bool { return true })
 }
 
-func (m *monitor) noteStatus(status routerlink.Status, roundTrip time.Duration) {
+func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTrip time.Duration) {
 	r, now := m.replica, time.Now()
 	if r.getAnsweringContext().Err() != nil {
 		answering, cancel := context.WithCancel(context.Background())
@@ -190,6 +190,10 @@ func (m *monitor) noteStatus(status routerlink.Status, roundTrip time.Duration) 
 		h.Previous, h.Point, h.RoundTrip, h.Load = h.Point, status.Point, roundTrip, h.Load+weight*(load-h.Load)
 		if h.Staleness, h.DefaultMaxStaleness = routing.UnknownStaleness, status.DefaultMaxStaleness; status.Staleness != nil {
 			h.Staleness = *status.Staleness
+		}
+		if h.SeededAt = now.Add(-status.SeedAge); h.IsServing && status.Staleness != nil {
+			witness := routing.Witness{Point: status.Point, SeededAt: h.SeededAt, FreshAt: sentAt.Add(-h.Staleness)}
+			m.server.fleet.recordWitness(storeID{r.id, status.SeedID}, witness)
 		}
 	})
 	if len(status.WaitingProcessIDs) > 0 {

@@ -277,6 +277,13 @@ func (s *connectionSet) hasConnections(p *pool) bool {
 	return s.partitions[p] != nil
 }
 
+// hasCapacity reports whether a claim would be granted at once.
+func (s *connectionSet) hasCapacity() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.slotCount < s.limit || s.idle.Len() > 0
+}
+
 func (s *connectionSet) countActive() int {
 	_, activeCount, waiterCount := s.getCounts()
 	return activeCount + waiterCount

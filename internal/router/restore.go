@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/router/routing"
@@ -11,6 +13,9 @@ import (
 
 func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	if attach.Seen = s.routing.Seen; attach.Seen.Position != 0 {
+		if state := s.server.fleet.view.Load().states.Find(s.routing.Replica); state != nil && state.SeededAt.After(s.routing.SeenAt) {
+			s.routing.ConfirmSeen(s.server.fleet.listWitnesses())
+		}
 		attach.SeenAge = time.Since(s.routing.SeenAt)
 	}
 	return attach.AppendMessage(output)
@@ -30,6 +35,8 @@ func (s *session) restoreState() error {
 		sql := formatSettingsQuery(c.state.settings.Value().Decode(), s.state.settings.Value().Decode())
 		if refusal, err := run(pgwire.AppendMessage(nil, 'Q', sql, pgwire.Terminator)); err != nil {
 			return err
+		} else if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
+			return &fault{kind: routing.FaultLost, cause: refusal}
 		} else if refusal != nil {
 			cause := convertError(refusal)
 			cause.Message = "terminating connection because its settings cannot be restored on another connection: " + cause.Message

@@ -1,16 +1,20 @@
 package router
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/change"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -273,6 +277,16 @@ func TestFailoverOfThePrimary(t *testing.T) {
 	lost.expectLostHistory()
 }
 
+// waitUntilFreshAfter waits until the router has seen a replica with a heartbeat that follows start.
+func (f *fleet) waitUntilFreshAfter(t *testing.T, index int, start time.Time) {
+	position, err := change.ParsePosition(pgtest.QueryValue[string](t, f.ConnectPrimary(t), "SELECT pg_current_wal_insert_lsn()::text"))
+	testsupport.RequireNoError(t, err)
+	pgtest.WaitUntil(t, "the router has seen a later heartbeat", func() bool {
+		route := f.GetRouterStatus(t, 0).Replicas[index]
+		return route.VisibleLSN > position && route.StalenessSeconds != nil && *route.StalenessSeconds+0.5 < time.Since(start).Seconds()
+	})
+}
+
 // TestRestoredPrimary reuses positions on one timeline.
 func TestRestoredPrimary(t *testing.T) {
 	t.Parallel()
@@ -287,10 +301,28 @@ func TestRestoredPrimary(t *testing.T) {
 	restartPrimary(`cp -a "$0" "$0_old"`)
 	f.ExecPrimary(t, "UPDATE counter SET value = 1; UPDATE item SET name = 'lost'")
 	f.WaitUntilCaughtUp(t)
-	lost := f.connect(t)
+	lost, idle := f.connect(t), f.connect(t)
 	lost.expect("SELECT value FROM counter", "1 I")
+	idle.expect("SELECT value FROM counter", "1 I")
+	emptyReplica := func() {
+		node := f.Replicas[1]
+		testsupport.RequireNoError(t, errors.Join(node.Stop(), node.RemoveMemoryFiles(), os.RemoveAll(node.DataDirectory)))
+	}
 
+	// A seed alone ends no session.
+	emptyReplica()
+	testsupport.RequireNoError(t, f.Replicas[1].Start())
+	f.WaitUntilCaughtUp(t)
+	f.addRoute(t, 1)
+	f.waitForRoute(t, 0, admin.RouteServing)
+	f.waitUntilFreshAfter(t, 0, time.Now())
+	f.useOnly(t, 1)
+	idle.expect("SELECT value FROM counter", "1 I")
+
+	// This replica does not notice the restore.
+	emptyReplica()
 	restartPrimary(`rm -r "$0" && mv "$0_old" "$0"`)
+	testsupport.RequireNoError(t, f.Replicas[1].Start())
 	f.ExecPrimary(t, "INSERT INTO item SELECT id, 'new' FROM generate_series(1001, 20000) id")
 	f.CompareTables(t)
 	lost.expectLostHistory()

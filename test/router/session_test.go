@@ -27,7 +27,8 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 		namedTest{"statements", testStatementsFollow}, namedTest{"unnamed statement", testUnnamedStatementFollows},
 		namedTest{"statement types", testStatementKeepsItsTypes},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
-		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages})
+		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
+		namedTest{"full pool", testFullPool})
 }
 
 func testSettingsFollow(t *testing.T, f *fleet) {
@@ -168,6 +169,22 @@ func testNewSessionGetsNewDefaults(t *testing.T, f *fleet) {
 	later := f.connect(t)
 	earlier.expect("SELECT 1", "1 I")
 	later.expect("SHOW lock_timeout", "77s I")
+}
+
+func testFullPool(t *testing.T, f *fleet) {
+	holder, waiter := f.connect(t), f.connect(t)
+	holder.expect("DECLARE held CURSOR WITH HOLD FOR TABLE item", "I")
+	waitUntilQueued := func() {
+		waiter.sendQuery("SELECT inet_server_port()")
+		pgtest.WaitUntil(t, "the client waits", func() bool { return f.GetRouterStatus(t, 0).Replicas[0].WaitingClients == 1 })
+	}
+	waitUntilQueued()
+	waiter.cancel()
+	waiter.expectResponse("a canceled wait for a connection", "!57014 I")
+	waitUntilQueued()
+	f.addRoute(t, 1)
+	waiter.expectResponse("a wait while another replica is free", f.getPort(1)+" I")
+	holder.expect("FETCH 1 FROM held", "1 item 1 I")
 }
 
 // testLargeMessages exceeds each buffer of the router in both directions.

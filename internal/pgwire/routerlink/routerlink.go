@@ -88,6 +88,9 @@ type Status struct {
 	// Staleness is nil while it is unknown.
 	Staleness           *time.Duration `json:"staleness,omitempty"`
 	DefaultMaxStaleness time.Duration  `json:"default_max_staleness"`
+	// SeedAge is the time since the store was seeded. SeedID changes with each seed, and can with a restart.
+	SeedAge time.Duration `json:"seed_age"`
+	SeedID  int64         `json:"seed_id"`
 	// WaitingProcessIDs are the backends whose sessions wait for a snapshot.
 	WaitingProcessIDs []uint32 `json:"waiting_process_ids,omitempty"`
 }
@@ -123,7 +126,8 @@ func ReadPoint(fields *pgwire.FieldReader) Point {
 
 // Attach hands a connection to a session.
 type Attach struct {
-	// Seen is the newest snapshot from which the session has received a result, or zero. SeenAge is the time since then.
+	// Seen is the newest snapshot from which the session has received a result, or zero. SeenAge is the time
+	// since it was last known to be in the primary's history.
 	Seen    Point
 	SeenAge time.Duration
 	// IsFailed starts the session in a failed transaction.

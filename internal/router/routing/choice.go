@@ -103,6 +103,13 @@ func (s *Session) Choose(fleet Fleet, now time.Time, getRandom func() float64) R
 	return s.Replica
 }
 
+// HasAlternative reports whether a replica that the request has not tried is fresh enough for the session, and satisfies isFree.
+func (s *Session) HasAlternative(fleet Fleet, isFree func(ReplicaID) bool) bool {
+	return slices.ContainsFunc(fleet, func(r Replica) bool {
+		return r.ID != s.Replica && !slices.Contains(s.request.tried, r.ID) && s.getRank(fleet, &r) < rankStale && isFree(r.ID)
+	})
+}
+
 func (s *Session) postponeBalancing(until time.Time) {
 	if until.After(s.balanceAt) {
 		s.balanceAt = until

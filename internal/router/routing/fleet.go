@@ -32,6 +32,7 @@ type Replica struct {
 	Previous                       routerlink.Point
 	Staleness, DefaultMaxStaleness time.Duration
 	RoundTrip                      time.Duration
+	SeededAt                       time.Time
 	// Load is the recent mean of ActiveCount, the router's transactions that run there. SessionCount counts idle sessions too.
 	Load                      float64
 	ActiveCount, SessionCount int

@@ -290,3 +290,23 @@ func TestOutageOfThePrimaryCostsOneWait(t *testing.T) {
 		t.Errorf("a refusal in a fleet that is equally stale is followed by %s", action)
 	}
 }
+
+func TestWitnessesBridgeSeedsButNoRestore(t *testing.T) {
+	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
+	newWitness := func(position change.Position, seededAt, freshAt int64) Witness {
+		return Witness{routerlink.Point{Position: position}, at(seededAt), at(freshAt)}
+	}
+	for name, test := range map[string]struct {
+		witnesses []Witness
+		expected  int64
+	}{
+		"overlapping stores":     {[]Witness{newWitness(300, 25, 90), newWitness(200, 0, 30)}, 90},
+		"a gap between them":     {[]Witness{newWitness(300, 35, 90), newWitness(200, 0, 30)}, 30},
+		"a store that is behind": {[]Witness{newWitness(99, 0, 90)}, 10},
+	} {
+		session := Session{Seen: routerlink.Point{Position: 100}, SeenAt: at(10)}
+		if session.ConfirmSeen(test.witnesses); !session.SeenAt.Equal(at(test.expected)) {
+			t.Errorf("%s: got %d, expected %d", name, session.SeenAt.Unix(), test.expected)
+		}
+	}
+}

@@ -76,7 +76,7 @@ const (
 type Session struct {
 	// Replica is where the session's latest attempt has gone.
 	Replica ReplicaID
-	// Seen is the newest snapshot of a delivered response. It came from seenOn at SeenAt.
+	// Seen is the newest snapshot of a delivered response. It came from seenOn, and was in the primary's history at SeenAt.
 	Seen   routerlink.Point
 	SeenAt time.Time
 	seenOn ReplicaID

@@ -53,8 +53,10 @@ Moving everybody to the least loaded replica oscillates. A session moves with th
 
 - Pinning a session for each `set_config` with a computed name broke `pg_dump --jobs`: its workers run such a query, and then could not move to the replica that had
   exported the snapshot. The store now reports each custom name that `set_config` assigns. PostgreSQL cannot list placeholders, so `SET` commands in routines are still found by their text.
-- A restore of the primary was expected to reach a replica as a lost history. It arrived as a gap, and a session read on in the new history. Now any seed for the log's
-  sake ends a replica's right to vouch for earlier reads, and the router first asks the others.
+- A restore of the primary keeps the timeline, and was expected to reach a replica as a lost history. It arrived as a gap, and a session read on in the new history.
+  Counting gaps too failed in the first chaos run with a restore: 719 reads followed lost commits, on a replica that was seeding for a damaged disk meanwhile.
+  Now no replica accepts a session whose last read precedes its seed, unless the router has seen an older store with that position fresh after the seed.
+  A store that was behind the disk copy still passes. Closing that needs the identity of a commit in each position, and a log that still has it.
 - Generated sessions, compared with a replica's answers, found two bugs within six seeds that the written tests had missed: a Parse that was skipped after an error lost
   the earlier unnamed statement, and `EXECUTE` of a prepared `RESET ALL` changed settings unseen.
 - A login was refused while the router's own idle connections filled the replica. It now closes one and tries again, but not for a role's limit.
