@@ -112,3 +112,16 @@ func TestPreflightReportsCatalog(t *testing.T) {
 		t.Errorf("Teardown returned %+v, %v; expected it to keep another role's schema", report, err)
 	}
 }
+
+func TestPreflightListsTablesThatAreBeingDropped(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	conn, inspector := server.Open(t), server.Open(t)
+	pgtest.Exec(t, conn, "CREATE TABLE keyless (id int)")
+	pgtest.Exec(t, inspector, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1") // It stands for the snapshot of one long query.
+	pgtest.Exec(t, conn, "DROP TABLE keyless")
+	var report Report
+	if err := checkTables(t.Context(), inspector, &report, capture.KeylessReplicate); err != nil || len(report.AlteredTables) != 1 {
+		t.Errorf("checkTables returned %v and %+v, expected one altered table", err, report)
+	}
+}

@@ -106,8 +106,9 @@ func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessP
 		return nil, err
 	}
 	choices, err := pgclient.QueryRows(ctx, primary, pgx.RowToStructByPos[IdentityChoice], `
-		SELECT oid, (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, present = 'f', expected = 'f',
-			coalesce(split_part(reason, ';', 1), '') FROM (`+readSQL("replica_identity")+`) i WHERE 'f' IN (present, expected) ORDER BY 2`,
+		SELECT oid, `+tableNameSQL+`, present = 'f', expected = 'f',
+			coalesce(split_part(reason, ';', 1), '')
+		FROM (`+readSQL("replica_identity")+`) listed WHERE 'f' IN (present, expected) ORDER BY 2`,
 		oids, policy == KeylessReplicate)
 	if err != nil {
 		return nil, fmt.Errorf("check the tables' replica identities: %w", err)

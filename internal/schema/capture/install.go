@@ -103,6 +103,10 @@ const (
 	CauseImplicitCast      RefusalCause = "implicit_cast"
 )
 
+// tableNameSQL is the qualified name of the table listed.oid. It reads the query's snapshot, which can have a dropped table.
+const tableNameSQL = `(SELECT format('%I.%I', nspname, relname) FROM pg_catalog.pg_class c
+	JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = listed.oid)`
+
 // ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
 func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
 	oids, err := listUserRelations(ctx, primary)
@@ -110,8 +114,8 @@ func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleT
 		return nil, err
 	}
 	rows, _ := primary.Query(ctx, `
-		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason, cause
-		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
+		SELECT `+tableNameSQL+`, reason, cause
+		FROM (`+readSQL("eligibility")+`) listed WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[IneligibleTable])
 	if err != nil {
 		return nil, fmt.Errorf("check which tables can be replicated: %w", err)
