@@ -48,7 +48,7 @@ type rowIndexDescription struct {
 
 // describeRowIndexSQL describes the row index of the table $1. It reads the table's size only with $2.
 var describeRowIndexSQL = `
-SELECT array_agg(attname::text), coalesce(max(CASE WHEN strpos(indexprs::text, '{COALESCEEXPR ') > 0 THEN NULL
+SELECT array_agg(attname::text), coalesce(max(CASE WHEN strpos(indexprs::text, ' :coalescetype ') > 0 THEN NULL
 		WHEN typoutput = 'int8out'::regproc AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0
 			THEN ` + fmt.Sprint(foldedHashRowIndex) + `
 		WHEN typoutput = ANY ('{int2out,int4out,int8out,date_out,timestamp_out,timestamptz_out}'::regproc[])

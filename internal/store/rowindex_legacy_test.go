@@ -33,3 +33,10 @@ func TestRowIndexWithOnlyAHashIsKeptAndUsed(t *testing.T) {
 		t.Errorf("the row index has %d columns, expected the earlier one with 1", count)
 	}
 }
+
+func TestRowIndexIsRecognizedByALaterSession(t *testing.T) {
+	f := newLookupFixture(t)
+	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT n::int8 AS id, n::text FROM generate_series(1, %d) n", lookupRowCount))
+	f.checkReadCount("a new index", nil, rowset.Operation{Kind: rowset.Delete}, true)
+	f.checkReadCount("the same index", nil, rowset.Operation{Kind: rowset.Delete}, true)
+}
