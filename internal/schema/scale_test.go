@@ -35,21 +35,23 @@ func TestDDLReadsNoRowsOfOtherTables(t *testing.T) {
 		}
 		earlier = choose(earlier == nil, counts, nil)
 	}
+	// Logical decoding resets the caches of p.primary, and reloading them reads the columns of each catalog that capture uses.
+	user := p.primaryServer.Open(t)
 	for round := range 2 { // The first fills the sessions' caches.
 		observePrimary := func() {}
 		if round > 0 {
-			observePrimary, p.observeStore = func() { observe(p.primary, "primary") }, func() { observe(p.store, "store") }
+			observePrimary, p.observeStore = func() { observe(user, "primary") }, func() { observe(p.store, "store") }
 		}
 		for _, sql = range []string{
 			"ALTER TABLE t1 ADD a int", "ALTER TABLE t1 ALTER a SET DEFAULT 1", "CREATE INDEX by_a ON t1 (a)", "DROP INDEX by_a", "ALTER TABLE t1 DROP a",
 			`GRANT SELECT ON T1, public."t2" TO alice`, "DO $$ BEGIN EXECUTE 'REVOKE ALL ON t' || 1 || ' FROM alice'; END $$", "GRANT SELECT ON ALL TABLES IN SCHEMA small TO alice",
 			"ALTER SCHEMA small RENAME TO other", "ALTER SCHEMA other RENAME TO small", "CREATE TABLE added (id int PRIMARY KEY)", "DROP TABLE added",
 		} {
-			p.exec("BEGIN")
+			pgtest.Exec(t, user, "BEGIN")
 			observePrimary()
-			p.exec(sql)
+			pgtest.Exec(t, user, sql)
 			observePrimary()
-			p.exec("COMMIT")
+			pgtest.Exec(t, user, "COMMIT")
 			p.must(p.replayLog())
 		}
 	}
