@@ -21,7 +21,8 @@ func TestProbeIgnoresStatistics(t *testing.T) {
 	const insertSQL = "INSERT INTO t SELECT count(*) FROM t"
 	probeAfter()
 	for _, sql := range []string{
-		"UPDATE pg_attribute SET attacl = attacl WHERE attrelid = 't'::regclass AND attnum = 1", "UPDATE pg_class SET relacl = '{}' WHERE relname = 't'",
+		"UPDATE pg_attribute SET attacl = attacl WHERE attrelid = 't'::regclass AND attnum = 1", "UPDATE pg_class SET relacl = relacl WHERE relname = 't'",
+		"UPDATE pg_class SET relacl = '{}' WHERE relname = 't'; TRUNCATE t",
 		"UPDATE pg_index SET indisvalid = true WHERE indrelid = 't'::regclass",
 	} {
 		version := probeAfter(insertSQL, "ANALYZE t")

@@ -56,7 +56,7 @@ func AuditCatalogs(ctx context.Context, primary *pgx.Conn, isExhaustive bool) (h
 }
 
 // ProbeCatalogs returns a value that changes with every committed write to a catalog row that AuditCatalogs reads, and with the connection.
-// Temporary tables and functions do not change it, and neither do writes that leave the audited fields of a pg_class row equal, as TRUNCATE does.
+// Temporary tables and functions do not change it, and neither does a write of a pg_class row that only replaces its file, as TRUNCATE does.
 func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ error) {
 	if err := primary.QueryRow(ctx, "SELECT slipstream.probe_catalogs()").Scan(&version); err != nil {
 		return "", fmt.Errorf("probe the catalogs: %w", err)

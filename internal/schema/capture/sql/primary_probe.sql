@@ -35,8 +35,24 @@ EXCEPTION WHEN invalid_sql_statement_name THEN -- A failed call has deallocated 
     RETURN slipstream.probe_relations();
 END $$;
 
--- probe_relations without the changes that alter no description, such as those of TRUNCATE, VACUUM and ANALYZE. So it hashes the content
--- of pg_class, and the row version only of a materialized view, because a concurrent refresh writes an equal row.
+-- Whether a row of pg_class has a new version, but no new file, since this session's previous call. The write can have undone another.
+CREATE OR REPLACE FUNCTION slipstream.probe_class_versions(OUT has_new_version boolean) LANGUAGE plpgsql AS $$
+DECLARE
+    previous_files oid[] := nullif(current_setting('slipstream.relation_files', true), '');
+    previous_versions bigint[] := nullif(current_setting('slipstream.relation_versions', true), '');
+    base_age bigint := age('3'::xid);
+    files oid[];
+    versions bigint[];
+BEGIN
+    SELECT array_agg(relfilenode), array_agg(hashtidextended(ctid, age(xmin) - base_age)) INTO files, versions
+    FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't' AND xmin <> '1';
+    has_new_version := EXISTS (SELECT file FROM unnest(files, versions) r(file, version)
+        WHERE version IN (SELECT unnest(versions) EXCEPT SELECT unnest(previous_versions)) IS TRUE INTERSECT SELECT unnest(previous_files));
+    PERFORM set_config('slipstream.relation_files', files::text, false), set_config('slipstream.relation_versions', versions::text, false);
+END $$;
+
+-- probe_relations without the changes that alter no description, such as those of TRUNCATE, VACUUM and ANALYZE.
+-- So only its content counts for a pg_class row with a new file, unless that is a refreshed materialized view.
 -- It hashes pg_attribute and pg_index only if pg_class is unchanged, so the first such change after DDL still counts.
 CREATE OR REPLACE FUNCTION slipstream.probe_relation_rows() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -46,15 +62,17 @@ DECLARE
     version text := plan_version;
     class_hash numeric;
     parts_hash numeric;
+    has_new_version boolean;
 BEGIN
     IF previous ->> 'planVersion' = plan_version THEN
         RETURN previous ->> 'version';
     END IF;
+    has_new_version := slipstream.probe_class_versions();
     SELECT sum(hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
         relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
         CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0))
     INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't';
-    IF previous -> 'classHash' = to_jsonb(class_hash) THEN
+    IF NOT has_new_version AND previous -> 'classHash' = to_jsonb(class_hash) THEN
         SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (
             SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid OFFSET 0) part
         WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't' AND part.xmin <> '1';
