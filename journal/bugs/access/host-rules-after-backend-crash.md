@@ -11,3 +11,5 @@
 **Test.** `TestStoreKeepsHostRulesThatThePrimaryHasLost` failed without the fix.
 
 **Open.** A replica that seeds from the primary in that state refuses logins, with the reason, until the primary reloads a valid file. An unloaded edit of an `@` file, or one that keeps the modification time, is still read after such a crash.
+
+[A later change](../../decisions/access/secrets-outside-the-primary.md) removes the primary's table of rules.

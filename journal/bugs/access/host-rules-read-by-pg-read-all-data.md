@@ -16,3 +16,5 @@ By reading, Slipstream's other tables hold nothing that a standby hides from the
 
 **Remains.** On the primary, a member with `BYPASSRLS` reads the rules in `information_schema.slipstream_host_rules`; the same test expects that. A guard would not stop its `COPY`, for which no gateway plans a query.
 If Slipstream's role is no superuser, [they are in schema `slipstream`](dump-by-owner.md), where every member can read them.
+
+[A later change](../../decisions/access/secrets-outside-the-primary.md) removes the primary's table of rules.

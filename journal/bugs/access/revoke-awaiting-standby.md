@@ -12,3 +12,5 @@
 
 **What remains.** Without `pg_read_all_stats`, Slipstream's role sees the waits of only those roles whose privileges it has.
 The capture waits for the decoded transaction alone; PostgreSQL wakes the earlier one first, but does not order their visibility.
+
+[A later change](../../decisions/capture/probe-before-commit.md) replaces this check.

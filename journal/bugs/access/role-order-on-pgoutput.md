@@ -16,3 +16,5 @@ cannot be read, it marks the commit as the WAL source would, and replicas publis
 Each heartbeat reads `pg_class` and `pg_proc`. Throughput was not measured.
 
 **What remains.** A `REASSIGN OWNED` after which the role owns something again by the next check arrives with the next heartbeat.
+
+[A later change](../../decisions/capture/probe-before-commit.md) replaces this check.

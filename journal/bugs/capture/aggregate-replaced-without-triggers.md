@@ -11,3 +11,5 @@ Found by an independent tester (a model).
 **Test.** `TestAuditFindsAReplacedAggregate` fails without the fix.
 
 **Limits and cost.** Descriptions of earlier releases have no such hash, and a direct write to pg_aggregate alone is not found.
+
+[A later change](conversion-evidence.md) takes up what this left open.

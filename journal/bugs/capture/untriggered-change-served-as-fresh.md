@@ -23,3 +23,5 @@ Both come from an earlier submission that CI refused. It had rejected the statis
 That submission measured 0.46 to 0.48 of the primary's cores during mass DDL among 10,000 tables, against 0.12 to 0.13 without the probe. That was not repeated.
 
 **Still open.** Until that audit arrives, a read without a demand can see later rows under the old definition. Defaults, comments, foreign keys and indexes are still not audited.
+
+[A later change](conversion-evidence.md) takes up what this left open.

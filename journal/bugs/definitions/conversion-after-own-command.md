@@ -14,3 +14,5 @@
 
 **Remains.** An update or lock of the row overwrites or invalidates its `cmin`, so a third command on that column before the audit still hides the conversion.
 So does `REASSIGN OWNED` if the column has a privilege. By reading, ignoring the changed privileges would copy every such table that was truncated or clustered since its description.
+
+[A later change](../capture/conversion-evidence.md) takes up what this left open.

@@ -24,3 +24,5 @@ The fix also [copied such a table after a detach or a `GRANT`](../store/detach-a
 
 **Still open.** If release 76adb19 last described the column, its stored file can precede any number of audited rewrites. There these excuses remain, as does [that for `REASSIGN OWNED`](../store/reassign-owned-after-rewrite.md),
 or the upgrade would lead to copies of unchanged tables. A detach with event triggers hides nothing there either.
+
+[A later change](../capture/conversion-evidence.md) takes up what this left open.

@@ -16,3 +16,5 @@ A rewrite keeps a lock on the row type of its transient table. So a commit now a
 The exclusive lock alone would have included `TRUNCATE`. A `VACUUM FULL` that awaits the standby counts too.
 
 **Remains.** Most other DDL under `event_triggers = off` keeps no lock on a catalog. Marking every invisible commit would need an audit for each commit of a primary with a synchronous standby.
+
+[A later change](../../decisions/capture/probe-before-commit.md) replaces this check.

@@ -12,3 +12,5 @@ It still waits for one whose locks show a write to a catalog, and after a failed
 **Tests.** `TestCommitThatAwaitsAStandbyAfterAVisibleChangeIsPublished`. `TestCatalogWriteThatAwaitsAStandbyIsMarked` checks that the other captures still wait.
 
 **Cost.** While the standby is down, each such mark delays publishing by 100 ms. DDL without event triggers that [keeps no lock on a catalog](catalog-write-awaiting-standby.md) is no longer held back by the chance of an earlier change.
+
+[A later change](../../decisions/capture/probe-before-commit.md) replaces this check.

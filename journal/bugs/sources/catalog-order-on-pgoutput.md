@@ -21,3 +21,5 @@ An independent tester (a model) measured staleness under 20 `GRANT` and `REVOKE`
 With 10,000 it rose from 26 to 360 ms, and its maximum to 1.2 s. `TRUNCATE` and `ANALYZE` cost about as much. No read was refused.
 
 **Still open.** A write during such a pause (`TestCatalogMarksPauseWhileChangesOutpaceAudits`), or [DDL without event triggers](../relay/catalog-write-awaiting-standby.md) whose commit is not yet visible at the check, waits for the next check or heartbeat.
+
+[A later change](../../decisions/capture/probe-before-commit.md) replaces this check.

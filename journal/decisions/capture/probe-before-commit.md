@@ -1,0 +1,57 @@
+# A pgoutput relay logs a commit only after a probe that sees it
+
+## Problem
+
+pgoutput shows no catalog write, so a relay probes the catalogs and marks a commit that can follow one. That check failed open in four ways, and rows then showed under a revoked privilege:
+
+- Marks paused while `TRUNCATE` or DDL outpaced the audits.
+- A commit that awaited a synchronous standby was judged by its locks, and most DDL keeps none on a catalog.
+- A commit with DDL and no rows was checked only if it changed privileges. A replaced view became readable before the direct revocation of its transaction.
+- The probe relied on invalidation messages, which a transaction sends just after it has become visible (by reading).
+
+## Decision
+
+`commitcheck.go` waits until a commit is visible, probes, and marks every difference. Only a relay's own captures are exempt, because replicas have to publish something.
+The query of `pg_locks`, the pause of marks, the optional commits of a capture and the hash of owners are gone. The probe finds `REASSIGN OWNED` like any other write.
+
+Without the pause, whatever changes the probe more often than an audit finishes keeps replicas from publishing.
+
+| Option | Verdict |
+|---|---|
+| Hash only the content of `pg_class`, so that `TRUNCATE` changes nothing | Built first. It misses any write that is undone between two probes. |
+| Count a new row version unless the file is new, and the content always | Chosen. |
+| Accept staleness during a series of DDL | Built, and rejected: see the table below. |
+| Delay the next DDL command until an audit has caught up | Chosen (`commandpause.go`). Role changes are treated alike. Only a transaction that has not written waits, so it prolongs no row lock or exclusive lock. |
+| Lock `pg_class` for that | Rejected. It would also stop `TRUNCATE`, `ANALYZE` and temporary tables. |
+| Insert the audit into the log at its own snapshot | Not built. A snapshot is not always a prefix of the commit order, and each mismatch would cause a seed. |
+| Let event triggers subtract their writes from the probe | Not built. It would remove the audits after ordinary DDL, but needs a new table and work in each command. |
+
+## Measurements
+
+PostgreSQL 18 on three CPUs of a loaded machine, one run each, beside 100 updates a second. Each of 12 rounds committed a direct revocation with a row, and then sampled the lag.
+A cell has the rounds that leaked the row, and the median and maximum lag in seconds.
+
+| Series | Tables | bbbd2b3 | Content hash, no delay | Chosen |
+|---|---|---|---|---|
+| `TRUNCATE` loop | 3 | 0; 0.07, 0.10 | 0; 0.07, 0.08 | 0; 0.07, 0.09 |
+| `GRANT` and `REVOKE` loop | 3 | **1**; 1.9, 4.4 | 0; 2.4, 4.1 | 0; 0.7, 3.2 |
+| 20 `ALTER TABLE` a second | 3 | **3**; 0.03, 0.07 | 0; 0.09, 0.54 | 0; 0.07, 0.53 |
+| `TRUNCATE` loop | 3,000 | 0; 0.22, 0.37 | 0; 0.70, 0.80 | 0; 0.67, 0.79 |
+| `GRANT` and `REVOKE` loop | 3,000 | **1**; 2.8, 3.8 | 0; 2.4, 9.5 | 0; 1.1, 2.3 |
+| 5 `ALTER TABLE` a second | 3,000 | 0; 0.28, 0.40 | 0; 0.61, 5.9 | 0; 0.56, 0.60 |
+| 20 `ALTER TABLE` a second | 3,000 | **1**; 0.32, 0.77 | 0; **40, 67** | 0; 0.62, 0.68 |
+
+Among 3,000 tables a probe took 8 ms instead of 5, and 60 to 130 ms instead of 23 after a `TRUNCATE`, because it now reads `pg_attribute` then. An audit took about 75 ms in both.
+How much the delay slows a migration was not measured.
+
+## Wrong guesses
+
+- That the assembler could use the connection's context. It also commits the summary of an undecodable transaction, after that context has ended.
+- That the `TRUNCATE` loop of this measurement would leak on bbbd2b3. It did only in `TestRowsFollowTheAuditBesideATruncateLoop`.
+
+## Limits
+
+- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. Finding it would need an audit after each `TRUNCATE`.
+- A direct write to `pg_attribute` or `pg_index` alone is still found through its invalidation. A probe in the microseconds before that message finds it one check later. Reading `pg_locks` in each check would close this, but stalls the lock manager beside a large dump.
+- A capture of roles is not checked, so a new membership can precede the audit of a direct write in the same transaction.
+- Replicas are stale while a commit awaits a synchronous standby. `TestCommitThatAwaitsAStandbyIsPublishedOnceItIsVisible` replaces the test that expected the opposite.
