@@ -17,17 +17,17 @@ func (r *reconciler) keepLoadedHostRules(entries []description.Entry) error {
 		}
 		var stored, received struct {
 			Failure string
-			// IsRejected is set if the primary cannot load the file. A payload of release bbbd2b3 has IsLost instead, and no load time.
-			IsRejected, IsLost bool
+			// IsLost is set if the primary cannot load the file, and so keeps its earlier rules.
+			IsLost bool
 		}
 		if err := description.DecodeJSON(database.fields[rulesField], &stored); err != nil {
 			return err
 		} else if err := description.DecodeJSON(e.Definition[rulesField], &received); err != nil {
 			return err
 		}
-		loadTime := e.Definition[loadTimeField]
+		loadTime := e.Definition[loadTimeField] // A payload of release bbbd2b3 has none, and only loaded rules.
 		isReloaded := loadTime == nil || !bytes.Equal(loadTime, database.fields[loadTimeField])
-		if stored.Failure == "" && (!isReloaded || received.IsRejected || received.IsLost) {
+		if stored.Failure == "" && (!isReloaded || received.IsLost) {
 			delete(e.Definition, rulesField)
 		}
 	}

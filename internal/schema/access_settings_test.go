@@ -23,7 +23,8 @@ func TestHiddenServerConfigurationIsReadOrReported(t *testing.T) {
 	}
 
 	p.exec(`GRANT USAGE ON SCHEMA slipstream TO managed; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO managed;
-		GRANT ALL ON slipstream.server_configuration TO managed WITH GRANT OPTION; DELETE FROM slipstream.server_configuration`)
+		GRANT ALL ON slipstream.server_configuration TO managed WITH GRANT OPTION; DELETE FROM slipstream.server_configuration;
+		UPDATE pg_proc SET proowner = 'managed'::regrole WHERE proname = 'describe_secrets'`) // It reads pg_hba.conf as its owner.
 	managed, err := p.connect(p.primaryServer.TCPDSN(), "managed")
 	p.must(err)
 	pgtest.Exec(t, managed, "SELECT slipstream.refresh_server_configuration(true)")

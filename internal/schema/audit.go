@@ -84,7 +84,8 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 		row.Compared = e.Definition
 	}
 	o := r.objects[e.Key()]
-	if o == nil && row.IsRequired && !state.mayBeDroppedSince(r.payload, e.OID) {
+	isRepairable := e.Class == description.ClassIndex || e.Class == description.ClassComment
+	if o == nil && (row.IsRequired || isRepairable) && !state.mayBeDroppedSince(r.payload, e.OID) {
 		return r.checkUnknownRow(ctx, e, &row)
 	} else if o == nil || o.isDropped || !r.isAuditable(o) {
 		return nil
@@ -192,6 +193,9 @@ func containsFields(stored, observed description.Fields) bool {
 	return true
 }
 
+// partClasses maps the names of inventories to their classes. A replica of release bbbd2b3 would drop the unlisted objects of a class's own name.
+var partClasses = map[description.Class]description.Class{"indexes": description.ClassIndex, "comments": description.ClassComment}
+
 // checkInventory takes an entry of ClassInventory, and drops the objects that it does not list.
 func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) error {
 	var inventory struct {
@@ -210,7 +214,8 @@ func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) e
 	// A removed comment keeps its description, and constraintListSub is no comment.
 	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
 		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')
-		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`, inventory.ListedClass, inventory.Keys)
+		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`,
+		cmp.Or(partClasses[inventory.ListedClass], inventory.ListedClass), inventory.Keys)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,8 @@ DECLARE
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
-        'isRequired', CASE WHEN oid < 16384 THEN false WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
+        'isRequired', CASE WHEN oid < 16384 OR class IN ('index', 'comment') THEN false
+            WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
         'deparsed', CASE WHEN catalog = 'pg_attrdef'::regclass AND copied IS NOT NULL THEN slipstream.deparse_default(oid, sub::integer) END,
         'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
     FROM (
@@ -159,8 +160,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         UNION ALL SELECT 'function', oid::bigint FROM pg_proc WHERE pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_')
         UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
         UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')
-        UNION ALL SELECT 'index', oid::bigint FROM pg_class WHERE relkind IN ('i', 'I') AND relpersistence <> 't' AND relnamespace <> 99
-        UNION ALL SELECT 'comment', objoid::bigint + (objsubid::bigint << 32) FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0
+        UNION ALL SELECT 'indexes', oid::bigint FROM pg_class WHERE relkind IN ('i', 'I') AND relpersistence <> 't' AND relnamespace <> 99
+        UNION ALL SELECT 'comments', objoid::bigint + (objsubid::bigint << 32) FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0
         UNION ALL SELECT 'constraints', relation_oid::bigint + (hash << 32)
             FROM slipstream.hash_constraint_lists(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'))
         UNION ALL SELECT 'label', oid::bigint FROM pg_enum
@@ -204,7 +205,7 @@ BEGIN
     INTO hashes, lists
     -- The statistics reveal an object that was created and dropped since the last audit. Temporary objects
     -- move those of pg_class and pg_proc all the time. Labels and replication entries follow their parents.
-    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check,index,comment,constraints}'::text[],
+    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check,indexes,comments,constraints}'::text[],
             '{pg_publication_rel,pg_inherits,NULL,pg_namespace,pg_enum,pg_policy,pg_extension,pg_cast,pg_operator,pg_collation,pg_ts_dict,pg_ts_config,
                 pg_enum,pg_publication_rel,NULL,NULL,pg_description,NULL}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
         LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),

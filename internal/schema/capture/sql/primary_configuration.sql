@@ -115,7 +115,7 @@ CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], w
 $$;
 
 -- The rules of pg_hba.conf for TCP clients, or why they are unknown. The options of a rule can hold secrets, and are left out.
--- With isRejected the server keeps its earlier rules. The result is a secret too, and is never stored on the primary.
+-- With isLost the server keeps earlier rules, which the file no longer shows. The result is a secret too, and is never stored on the primary.
 CREATE OR REPLACE FUNCTION slipstream.read_host_rules() RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     list_pattern CONSTANT text := '\s+((?:"[^"]*"|,\s*(?!\s)|[^\s",])+)';
@@ -139,13 +139,13 @@ BEGIN
         FROM (SELECT DISTINCT path FROM rule) p, slipstream.read_joined_lines(path) WHERE line ~ '["@]'
     ) quoted USING (path, line_number);
     IF invalid_line IS NOT NULL OR rule_count = 0 THEN
-        RETURN jsonb_build_object('failure', coalesce('its line ' || invalid_line || ' has an error', 'it has no entries'), 'isRejected', true);
+        RETURN jsonb_build_object('failure', coalesce('its line ' || invalid_line || ' has an error', 'it has no entries'), 'isLost', true);
     ELSIF NOT slipstream.is_valid_text(rules::text) THEN
         RETURN jsonb_build_object('failure', 'a name in it is not valid in the encoding ' || getdatabaseencoding());
     END IF;
     RETURN jsonb_build_object('rules', rules);
 EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error OR wrong_object_type THEN
-    RETURN jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM, 'isRejected', has_function_privilege('pg_hba_file_rules()', 'EXECUTE'));
+    RETURN jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM, 'isLost', has_function_privilege('pg_hba_file_rules()', 'EXECUTE'));
 WHEN character_not_in_repertoire THEN
     RETURN jsonb_build_object('failure', 'a path in it is not valid in the encoding ' || getdatabaseencoding());
 END $$;
