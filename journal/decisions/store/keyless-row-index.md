@@ -33,7 +33,7 @@ the table unreadable for a whole index build, on all replicas at once. A standby
 apply gives a keyless table's inserts to several sessions at once, which splits pages in the middle. That was left as it is.
 
 Indexes of earlier releases are recognized and kept. The first build looked for a node name that differs between PostgreSQL's versions.
-On 14 and 15 a later session then took the new index for an old one, and scanned the table for each row (`TestRowIndexIsRecognizedByALaterSession`).
+On 14 a later session then took the new index for an old one, and scanned the table for each row (`TestRowIndexIsRecognizedByALaterSession`).
 
 ## Duplicates
 
