@@ -1,6 +1,10 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
 
 func TestSeedParsesQueriesOnWidenedRowTypes(t *testing.T) {
 	t.Parallel()
@@ -12,7 +16,7 @@ func TestSeedParsesQueriesOnWidenedRowTypes(t *testing.T) {
 		CREATE VIEW nested AS SELECT (SELECT max(amount) FROM list_prices()), p.amount FROM list_prices() p JOIN label USING (id) JOIN list_prices() q USING (amount);
 		CREATE VIEW polymorphic AS SELECT p.amount FROM label, jsonb_populate_record(NULL::price, jsonb_build_object('net', id, 'amount', 7)) p, (VALUES (1)) v(n);
 		CREATE FUNCTION sum_prices() RETURNS bigint RETURN (SELECT sum(amount) FROM list_prices())`)
-	if p.protectsUsedRowTypes() {
+	if pgtest.ProtectsUsedRowTypes(t, p.primaryServer.Open(t)) {
 		p.run("DROP VIEW polymorphic; CREATE VIEW polymorphic AS SELECT p.amount FROM label, unnest(ARRAY(SELECT list_prices())) p, (VALUES (1)) v(n)")
 	}
 	p.exec("ALTER TABLE price RENAME amount TO net; ALTER TABLE price ADD amount bigint DEFAULT 20, ADD note text")

@@ -34,18 +34,6 @@ func (p *pair) runTypeChange(test typeChangeCase) error {
 	return p.replay()
 }
 
-// protectsUsedRowTypes reports whether the primary locks a composite type for a new user, and refuses to alter one of which a view has a constant.
-// Minor versions such as 15.20 do.
-func (p *pair) protectsUsedRowTypes() bool {
-	conn := p.primaryServer.Open(p.t)
-	p.run("CREATE TYPE lock_probe AS (id int)")
-	pgtest.Exec(p.t, conn, "BEGIN; SET LOCAL slipstream.is_scan = on; CREATE TABLE lock_probe_user (value lock_probe)")
-	isLocked := pgtest.QueryValue[bool](p.t, conn, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'lock_probe'::regclass)")
-	pgtest.Exec(p.t, conn, "ROLLBACK")
-	p.run("DROP TYPE lock_probe")
-	return isLocked
-}
-
 func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	t.Parallel()
 	const (
@@ -86,7 +74,7 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 			ALTER TYPE state ADD VALUE 'held' BEFORE 'closed'; ALTER TYPE state ADD VALUE 'lost'; INSERT INTO u VALUES ('lost'), ('closed'), ('held');
 			CREATE VIEW v AS SELECT array_agg(state ORDER BY state) FROM u WHERE state >= 'held'`, "", nil})
 	}
-	protectsRowTypes := p.protectsUsedRowTypes()
+	protectsRowTypes := pgtest.ProtectsUsedRowTypes(t, p.primaryServer.Open(t))
 	if protectsRowTypes { // The primary itself prevents these cases.
 		tests = slices.DeleteFunc(tests, func(test typeChangeCase) bool {
 			return slices.Contains([]string{"new_table", "nested_type", "row_type", "partition_beside_attribute", "foreign_table"}, test.name)

@@ -25,6 +25,21 @@ func refusesGeneratedValues(name, fixture, script string) testCase {
 	}}
 }
 
+// changeRowTypeBeside runs alterSQL while a transaction that has run loadSQL is open, and then finishSQL in that one.
+// If the primary makes alterSQL wait for a new user of the type, it follows finishSQL instead.
+func changeRowTypeBeside(s *scenario, loadSQL, alterSQL, finishSQL string) {
+	s.mayCopyTables = true
+	isProtected := pgtest.ProtectsUsedRowTypes(s.T, s.conn)
+	continueLoad := s.begin(loadSQL)
+	if isProtected {
+		continueLoad(finishSQL)
+		s.exec(alterSQL)
+		return
+	}
+	s.exec(alterSQL)
+	continueLoad(finishSQL)
+}
+
 func TestRowsDoNotPassTypeChanges(t *testing.T) {
 	const (
 		createConfiguration = "CREATE TEXT SEARCH CONFIGURATION site (COPY = english);"
@@ -39,28 +54,20 @@ func TestRowsDoNotPassTypeChanges(t *testing.T) {
 		mayCopy("domain_over_composite", createPrice+"CREATE DOMAIN amount AS price",
 			"CREATE TABLE loaded (id int PRIMARY KEY, total amount); INSERT INTO loaded SELECT generate_series(1, 40000), (1, 2)::price;"+replaceAttribute),
 		{"composite_during_load", createPrice, func(s *scenario) {
-			s.mayCopyTables = true
-			continueLoad := s.begin("CREATE TABLE loaded AS SELECT 1 AS id, (100, 119)::price AS total")
-			s.exec(replaceAttribute)
-			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
+			changeRowTypeBeside(s, "CREATE TABLE loaded AS SELECT 1 AS id, (100, 119)::price AS total",
+				replaceAttribute, "ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
 		}},
 		{"composite_during_reload", createPrice + "CREATE TABLE loaded (id int, total price)", func(s *scenario) {
-			s.mayCopyTables = true
-			continueLoad := s.begin("TRUNCATE loaded; INSERT INTO loaded VALUES (1, (100, 119))")
-			s.exec(replaceAttribute)
-			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
+			changeRowTypeBeside(s, "TRUNCATE loaded; INSERT INTO loaded VALUES (1, (100, 119))",
+				replaceAttribute, "ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
 		}},
 		{"nested_composite_during_load", createPrice + "CREATE DOMAIN prices AS price[]; CREATE TYPE offer AS (prices prices)", func(s *scenario) {
-			s.mayCopyTables = true
-			continueLoad := s.begin("CREATE TABLE loaded AS SELECT 1 AS id, ROW(ARRAY[(100, 119)::price])::offer AS offer")
-			s.exec(replaceAttribute)
-			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
+			changeRowTypeBeside(s, "CREATE TABLE loaded AS SELECT 1 AS id, ROW(ARRAY[(100, 119)::price])::offer AS offer",
+				replaceAttribute, "ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
 		}},
 		{"composite_after_load", createPrice + "CREATE TABLE rewritten (id int PRIMARY KEY, total price); INSERT INTO rewritten VALUES (1, (100, 119))", func(s *scenario) {
-			s.mayCopyTables = true
-			continueLoad := s.begin("CREATE TABLE loaded AS TABLE rewritten; ALTER TABLE loaded ADD PRIMARY KEY (id); ALTER TABLE rewritten ALTER id TYPE bigint")
-			s.exec(replaceAttribute)
-			continueLoad("COMMIT")
+			changeRowTypeBeside(s, "CREATE TABLE loaded AS TABLE rewritten; ALTER TABLE loaded ADD PRIMARY KEY (id); ALTER TABLE rewritten ALTER id TYPE bigint",
+				replaceAttribute, "COMMIT")
 		}},
 		{"text_search_during_load", createConfiguration + "CREATE INDEX ON items (to_tsvector('site', body))", func(s *scenario) {
 			s.mayCopyTables = true
