@@ -14,23 +14,28 @@ func newRouterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "router {--relay URL | --replica ADDR} --token-file FILE", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a router: one PostgreSQL address that balances over replicas and hides their faults",
-		Long:  "Runs a router. It holds no data, and several can run side by side. Each replica needs the router's token as --router-token-file.",
+		Long: "Runs a router. It holds no data, and several can run side by side.\n" +
+			"Each replica needs the router's token as --router-token-file.",
 	}
 	flags := command.Flags()
 	log := addLogFlags(flags)
 	flags.StringSliceVar(&config.RelayURLs, "relay", nil, "admin `URLs` of relays, whose replicas the router discovers")
 	flags.StringSliceVar(&config.ReplicaAddresses, "replica", nil, "`addresses` on which further replicas listen for clients")
 	flags.StringVar(&config.TokenFile, "token-file", "", "`file` with the secret that the replicas have as --router-token-file")
-	flags.StringVar(&config.ReplicaCAFile, "replica-tls-ca", "", "PEM `file` with the authorities that sign the replicas' certificates; required off loopback")
-	flags.StringVar(&config.ReplicaServerName, "replica-tls-name", "", "host `name` in the replicas' certificates (default: the host of each address)")
+	flags.StringVar(&config.ReplicaCAFile, "replica-tls-ca", "",
+		"PEM `file` with the authorities that sign the replicas' certificates; required off loopback")
+	flags.StringVar(&config.ReplicaServerName, "replica-tls-name", "",
+		"host `name` in the replicas' certificates (default: the host of each address)")
 	flags.StringVar(&config.ListenAddress, "listen", router.DefaultListenAddress, "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", router.DefaultAdminAddress, adminListenUsage)
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.Var((*countValue)(&config.MaxClients), "max-clients", "maximum number of clients")
 	flags.Var((*countValue)(&config.PoolSize), "pool-size", "maximum number of connections to each replica")
-	flags.DurationVar(&config.ConnectTimeout, "connect-timeout", router.DefaultConnectTimeout, "how long a client waits for a replica with a free connection")
-	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted")
+	flags.DurationVar(&config.ConnectTimeout, "connect-timeout", router.DefaultConnectTimeout,
+		"how long a client waits for a replica with a free connection")
+	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second,
+		"time at shutdown for which /readyz fails while clients are still admitted")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if len(config.RelayURLs)+len(config.ReplicaAddresses) == 0 {
@@ -41,7 +46,8 @@ func newRouterCommand() *cobra.Command {
 			return err
 		}
 		if config.MaxClients < 1 || config.PoolSize < 1 || config.ConnectTimeout <= 0 || config.DrainDelay < 0 {
-			return newUsageError("--max-clients (%d), --pool-size (%d) and --connect-timeout (%s) must be positive, and --drain-delay (%s) not negative",
+			return newUsageError("--max-clients (%d), --pool-size (%d) and --connect-timeout (%s) must be positive, "+
+				"and --drain-delay (%s) not negative",
 				config.MaxClients, config.PoolSize, config.ConnectTimeout, config.DrainDelay)
 		}
 		for index, url := range config.RelayURLs {

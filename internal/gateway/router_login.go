@@ -28,7 +28,8 @@ type RouterConfig struct {
 // History is what the replica knows of the primary's history. It contains every snapshot that has been published so far.
 type History struct {
 	change.Lineage
-	// SeededAt is when the store was seeded. A restore of the primary before that uses the positions of lost commits again, and leaves no trace.
+	// SeededAt is when the store was seeded. A restore of the primary before that uses the positions of lost commits again, and
+	// leaves no trace.
 	SeededAt snapshot.Instant
 }
 

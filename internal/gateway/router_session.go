@@ -89,7 +89,8 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	}
 	if err != nil {
 		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
-		if status := publisher.GetStatus(); !status.StalenessKnown || status.Staleness > DefaultMaxStaleness || history.CheckTimeline(seen.History) != nil {
+		if status := publisher.GetStatus(); !status.StalenessKnown || status.Staleness > DefaultMaxStaleness ||
+			history.CheckTimeline(seen.History) != nil {
 			return &snapshot.RefusedError{Reason: "it is not known to have what the session has read: " + err.Error()}
 		}
 		return &pgwire.Error{Code: routerlink.CodeHistoryLost, Hint: "Connect again.",
@@ -117,7 +118,8 @@ const minAttachWait = time.Second
 func (s *session) reportPosition() {
 	if lease := s.block.Load().getLease(); lease != nil && s.router.isActive() {
 		position := lease.Progress().Position
-		s.clientOutput = routerlink.Point{History: s.server.config.Routers.GetHistory().History, Position: position}.AppendMessage(s.clientOutput)
+		history := s.server.config.Routers.GetHistory().History
+		s.clientOutput = routerlink.Point{History: history, Position: position}.AppendMessage(s.clientOutput)
 	}
 }
 
@@ -158,7 +160,8 @@ func (s *session) waitForPermit() bool {
 		case <-s.router.permits:
 			return nil
 		case <-time.After(permitTimeout):
-			return pgwire.NewError(pgerrcode.ConnectionFailure, "the router did not confirm within %s that it will not repeat the statement", permitTimeout)
+			return pgwire.NewError(pgerrcode.ConnectionFailure, "the router did not confirm within %s that it will not repeat the statement",
+				permitTimeout)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -203,7 +206,8 @@ func (s *session) isPinned() bool {
 		len(r.statementsWithoutSource) > 0 || r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
 }
 
-var storageErrorCodes = []string{pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted, pgerrcode.IOError, pgerrcode.UndefinedFile, pgerrcode.DiskFull}
+var storageErrorCodes = []string{pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted, pgerrcode.IOError, pgerrcode.UndefinedFile,
+	pgerrcode.DiskFull}
 
 // classifyFailure leaves the error to the client if a savepoint can revive the transaction, which a failed move would lose.
 func (s *session) classifyFailure() routerlink.Failure {

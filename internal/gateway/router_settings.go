@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/gateway/statement"
-	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 )
 
@@ -89,7 +88,8 @@ func (s *session) noteHiddenAssignments(query *statement.Statement, found statem
 	}
 	isComputed := found&computesSQL != 0
 	isInRoutine := isComputed || s.definitionIndex.hasDefinitionWithEffect(query.Words, changesSettings)
-	callsOnlyVisibly := !isInRoutine && query.Command == statement.CommandOther && countWord(query.Words, setConfigWord) == len(query.Assignments)
+	callsOnlyVisibly := !isInRoutine && query.Command == statement.CommandOther &&
+		countWord(query.Words, setConfigWord) == len(query.Assignments)
 	c.hasChangedSettings, c.hasComputedSQL = c.hasChangedSettings || !callsOnlyVisibly, c.hasComputedSQL || isComputed
 	if (isComputed || query.Command == statement.CommandDo) && slices.Contains(query.Words, setWord) || isInRoutine && routines.computesName {
 		c.hasUnknownPlaceholder = true
@@ -120,12 +120,11 @@ func (s *session) exportSettings(report *routerlink.Report) {
 	s.hasError = false
 	s.rollbackBlock()
 	var settings []routerlink.Setting
-	hiddenNames := strings.Join(slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(c.placeholders)), " ")
-	export := command{"SELECT * FROM slipstream.list_session_settings($1)", pgwire.NoParameterTypes, pgwire.EncodeSingleArgument(hiddenNames)}
-	s.backend.queueCommand(export, responseDiscard).consume = func(body []byte) {
+	s.backend.queueCommand(command{sql: c.formatExportQuery()}, responseDiscard).consume = func(body []byte) {
 		columns := appendRowValues(nil, body)
 		value, _ := hex.DecodeString(columns[1])
-		setting := routerlink.Setting{Name: columns[0], Value: string(value), IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}
+		setting := routerlink.Setting{Name: columns[0], Value: string(value),
+			IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}
 		if !isGatewaySetting(setting.Name) && (setting.Name != "session_authorization" || setting.Value != s.login.name) {
 			settings = append(settings, setting)
 		}
@@ -157,6 +156,13 @@ func (s *session) exportSettings(report *routerlink.Report) {
 	}
 }
 
+// formatExportQuery needs no quoting, because of placeholderNamePattern.
+func (c *settingChanges) formatExportQuery() string {
+	names := slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(c.placeholders))
+	return "SELECT * FROM slipstream.list_session_settings('{" + strings.Join(names, ",") + "}', ARRAY[slipstream.current_setting('" +
+		strings.Join(names, "', true), slipstream.current_setting('") + "', true)])"
+}
+
 // routineSettings is what the database's routines can do to settings.
 type routineSettings struct {
 	catalogRevision uint64
@@ -178,7 +184,8 @@ const listRoutinesSQL = `
 		convert_to(concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END, pg_get_function_sqlbody(p.oid),
 			(SELECT string_agg('set ' || split_part(clause, '=', 1) || ';', ' ') FROM unnest(proconfig) clause)), getdatabaseencoding())
 	FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace) AND prorettype <> 'trigger'::regtype`
+	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace)
+		AND prorettype <> 'trigger'::regtype`
 
 var (
 	constantNamePattern = regexp.MustCompile(`(?i)\b(?:re)?set\s+(?:(?:session|local)\s+)?([\w$."]*\.[\w$."]+)\s*(?:=|;|$|\sto\b|\sfrom\b)`)

@@ -103,7 +103,8 @@ func ReadStartup(socket net.Conn, certificate *textfile.Reloader[tls.Certificate
 			s.version = code
 			return s, s.decodeParameters(&fields)
 		default:
-			return s, NewError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0 to 3.2", code>>16, code&0xffff)
+			return s, NewError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0 to 3.2", code>>16,
+				code&0xffff)
 		}
 	}
 	return s, err

@@ -13,7 +13,8 @@ import (
 )
 
 func (n *node) newRouterConfig() gateway.RouterConfig {
-	return gateway.RouterConfig{TokenFile: n.config.RouterTokenFile, GetHistory: n.historyTracker.getHistory, GetLocalPassword: n.getLocalPassword}
+	return gateway.RouterConfig{TokenFile: n.config.RouterTokenFile, GetHistory: n.historyTracker.getHistory,
+		GetLocalPassword: n.getLocalPassword}
 }
 
 func (n *node) getLocalPassword(role string) string {

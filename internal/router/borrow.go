@@ -37,7 +37,8 @@ func (s *session) chooseReplica(deadline time.Time, lastErr error) (*replica, er
 			return r, nil
 		}
 		// Waiting does not help a client that every replica refuses, or whose login finds them all full.
-		if refusal := convertError(lastErr); isLoginRefusal(lastErr) || refusal != nil && refusal.Code == pgerrcode.TooManyConnections && !s.isLoggedIn() {
+		if refusal := convertError(lastErr); isLoginRefusal(lastErr) ||
+			refusal != nil && refusal.Code == pgerrcode.TooManyConnections && !s.isLoggedIn() {
 			return nil, lastErr
 		}
 		if now.After(deadline) || s.server.stopped.Err() != nil {
@@ -71,8 +72,9 @@ func (s *session) explainUnavailability(lastErr error) *pgwire.Error {
 	if s.isLoggedIn() {
 		code = pgerrcode.SnapshotTooOld
 	}
-	return &pgwire.Error{Code: code, Message: fmt.Sprintf("the router found no replica within %s: %s", s.server.config.ConnectTimeout, reason),
-		Hint: "Retry later. 'slipstream status' shows the replicas."}
+	return &pgwire.Error{Code: code,
+		Message: fmt.Sprintf("the router found no replica within %s: %s", s.server.config.ConnectTimeout, reason),
+		Hint:    "Retry later. 'slipstream status' shows the replicas."}
 }
 
 // acquireConnection gives the session a connection that can get state, or for nil a new one. It returns the notices of a new one's login.
@@ -141,7 +143,8 @@ func (s *session) waitForClaim(r *replica, request claim, deadline time.Time) (*
 			err = errReplicaUnusable
 		case time.Now().After(deadline):
 			err = &pgwire.Error{Code: pgerrcode.TooManyConnections, Hint: "Shorten the transactions, or raise the router's --pool-size.",
-				Message: fmt.Sprintf("none of the router's connections to replica %s became free within %s", r.address, s.server.config.ConnectTimeout)}
+				Message: fmt.Sprintf("none of the router's connections to replica %s became free within %s", r.address,
+					s.server.config.ConnectTimeout)}
 		case s.routing.HasAlternative(view.states, func(id routing.ReplicaID) bool { return view.find(id).connections.hasCapacity() }):
 			err = errReplicaUnusable
 		default:

@@ -18,7 +18,8 @@ import (
 
 const (
 	replicaBufferSize = 32 << 10
-	// maxWholeMessageSize bounds the responses that the router reads as a whole, which are all but rows. A report can hold a session's statements.
+	// maxWholeMessageSize bounds the responses that the router reads as a whole, which are all but rows. A report can hold a
+	// session's statements.
 	maxWholeMessageSize = 64 << 20
 	closeTimeout        = 200 * time.Millisecond
 )
@@ -132,7 +133,8 @@ func (s *server) openConnection(r *replica, p *pool, client pgwire.Peer) (c *con
 	ctx, cancel := context.WithTimeout(r.getAnsweringContext(), pgwire.HandshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(s.stopped, cancel)()
-	if c, err = s.dialReplica(ctx, r, p.parameters, routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket}); err != nil {
+	if c, err = s.dialReplica(ctx, r, p.parameters,
+		routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket}); err != nil {
 		return nil, nil, err
 	}
 	socket := c.socket

@@ -146,7 +146,8 @@ func (f *fleet) forgetReplica(r *replica) bool {
 	return true
 }
 
-// listReplicas passes the gateway addresses of each relay's subscribers to add, also for the relays that follow it. It fails if none answers.
+// listReplicas passes the gateway addresses of each relay's subscribers to add, also for the relays that follow it. It fails if
+// none answers.
 func listReplicas(ctx context.Context, relayURLs []string, add func(addresses []string)) error {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()

@@ -219,7 +219,8 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 	case code == pgerrcode.AdminShutdown && fatal.getField('R') == "ProcessInterrupts":
 		time.Sleep(terminationDelay)
 		r := e.connection.replica
-		if state := e.session.server.fleet.view.Load().states.Find(r.id); state == nil || state.IsServing || r.getAnsweringContext().Err() != nil {
+		if state := e.session.server.fleet.view.Load().states.Find(r.id); state == nil || state.IsServing ||
+			r.getAnsweringContext().Err() != nil {
 			return fatal
 		}
 	case !isConnectionLoss(code):
@@ -301,7 +302,8 @@ func (e *exchange) takeResponses(now time.Time) []byte {
 	e.notePoint()
 	s.routing.NoteDelivery(r.delivery, now)
 	held := r.held
-	r.held, r.delivery, r.delivered, r.isInMessage = held[:0], routing.Delivery{}, checksum{r.receivedSize, r.hasher.Sum64()}, e.pendingSize > 0
+	r.held, r.delivery = held[:0], routing.Delivery{}
+	r.delivered, r.isInMessage = checksum{r.receivedSize, r.hasher.Sum64()}, e.pendingSize > 0
 	return held
 }
 
@@ -337,7 +339,8 @@ func (e *exchange) checkResponses(isIdle bool) error {
 }
 
 var refusalFaults = map[routerlink.Failure]routing.Fault{
-	routerlink.FailureStale: routing.FaultStale, routerlink.FailureConflict: routing.FaultConflict, routerlink.FailureMissing: routing.FaultMissing}
+	routerlink.FailureStale: routing.FaultStale, routerlink.FailureConflict: routing.FaultConflict,
+	routerlink.FailureMissing: routing.FaultMissing}
 
 func (e *exchange) finishFlush(isLatest bool, end requestEnd) error {
 	s, now := e.session, time.Now()

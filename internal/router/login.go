@@ -154,7 +154,8 @@ func (e *passwordExchange) getResponse(index int, challenge []byte) (response []
 }
 
 // relayPasswordExchange gives up when the replica stops answering.
-func (s *server) relayPasswordExchange(ctx context.Context, r *replica, parameters map[string]string, e *passwordExchange) (routerlink.Grant, error) {
+func (s *server) relayPasswordExchange(ctx context.Context, r *replica, parameters map[string]string,
+	e *passwordExchange) (routerlink.Grant, error) {
 	var grant routerlink.Grant
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

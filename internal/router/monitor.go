@@ -56,7 +56,8 @@ type health struct {
 func newReplica(id routing.ReplicaID, address string, poolSize int) *replica {
 	r := &replica{id: id, address: address, permits: make(chan uint32, poolSize)}
 	r.connections.limit = poolSize
-	r.health = health{Replica: routing.Replica{ID: id, Staleness: routing.UnknownStaleness}, reason: "it has not answered yet", knownAt: time.Now()}
+	r.health = health{Replica: routing.Replica{ID: id, Staleness: routing.UnknownStaleness}, reason: "it has not answered yet",
+		knownAt: time.Now()}
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	r.answering.Store(&ended)

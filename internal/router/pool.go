@@ -32,7 +32,8 @@ type pool struct {
 
 // joinPool returns the pool of an authenticated client.
 func (s *server) joinPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
-	parts := []string{client.Address.String(), client.TLSVersion, client.TLSCipher, grant.DefaultsHash, pgwire.EncodeUint32(uint32(len(grant.Ticket))),
+	parts := []string{client.Address.String(), client.TLSVersion, client.TLSCipher, grant.DefaultsHash,
+		pgwire.EncodeUint32(uint32(len(grant.Ticket))),
 		string(grant.Ticket)}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		parts = append(parts, name, parameters[name])

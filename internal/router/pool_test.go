@@ -33,7 +33,8 @@ func TestPoolModel(t *testing.T) {
 				socket, _ := net.Pipe()
 				granted = &connection{socket: socket, conn: socket}
 				set.adopt(granted, c.claim.pool, now)
-			} else if c.claim.state == nil || granted.conn == nil || granted.partition.pool != c.claim.pool || !c.state.canReplace(&granted.state) ||
+			} else if c.claim.state == nil || granted.conn == nil || granted.partition.pool != c.claim.pool ||
+				!c.state.canReplace(&granted.state) ||
 				granted.privateState != nil && granted.privateState != &c.state ||
 				slices.ContainsFunc(clients, func(other client) bool { return other.connection == granted }) {
 				t.Fatalf("seed %d: a client has got a connection that is closed, in use, or not meant for it", seed)

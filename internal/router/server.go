@@ -5,7 +5,8 @@
 // relays one request at a time. Package routing decides where a request goes and what follows a fault, and lists the invariants.
 //
 // A session waits for its client, a connection or a response. A shutdown ends the first wait with a read deadline. The second is bounded
-// and polls. A replica's monitor ends the third with a read deadline, at each probe for as long as there is a reason, so no wakeup is lost.
+// and polls. A replica's monitor ends the third with a read deadline, at each probe for as long as there is a reason, so no wakeup
+// is lost.
 package router
 
 import (
@@ -142,7 +143,8 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newServer(config Config) (s *server, err error) {
-	config.ListenAddress, config.AdminAddress = cmp.Or(config.ListenAddress, DefaultListenAddress), cmp.Or(config.AdminAddress, DefaultAdminAddress)
+	config.ListenAddress, config.AdminAddress = cmp.Or(config.ListenAddress, DefaultListenAddress),
+		cmp.Or(config.AdminAddress, DefaultAdminAddress)
 	config.MaxClients, config.PoolSize = cmp.Or(config.MaxClients, DefaultMaxClients), cmp.Or(config.PoolSize, DefaultPoolSize)
 	config.ConnectTimeout, config.Logger = cmp.Or(config.ConnectTimeout, DefaultConnectTimeout), cmp.Or(config.Logger, slog.Default())
 	if host, port, err := net.SplitHostPort(config.ListenAddress); err == nil && host == "" {
@@ -161,7 +163,8 @@ func newServer(config Config) (s *server, err error) {
 		return nil, fmt.Errorf("--token-file: %w", err)
 	}
 	if config.ReplicaCAFile != "" {
-		if s.replicaAuthorities, err = textfile.NewReloader(config.Logger, func() (*x509.CertPool, error) { return readAuthorities(config.ReplicaCAFile) }); err != nil {
+		if s.replicaAuthorities, err = textfile.NewReloader(config.Logger,
+			func() (*x509.CertPool, error) { return readAuthorities(config.ReplicaCAFile) }); err != nil {
 			return nil, err
 		}
 	}

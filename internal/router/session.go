@@ -144,7 +144,8 @@ func (s *session) readMessage(size int) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(s.server.stopped, largeMessageTimeout)
 		defer cancel()
 		if s.server.largeMessages.Acquire(ctx, int64(size)) != nil {
-			return nil, pgwire.NewError(pgerrcode.OutOfMemory, "other clients' large messages have used the router's memory for %s", largeMessageTimeout)
+			return nil, pgwire.NewError(pgerrcode.OutOfMemory, "other clients' large messages have used the router's memory for %s",
+				largeMessageTimeout)
 		}
 		s.reservedBytes += int64(size)
 		defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()

@@ -15,7 +15,8 @@ import (
 
 var hashSeed = maphash.MakeSeed()
 
-// sessionState is the settings and the named prepared statements of a session or a connection. Equal texts of all sessions share their memory.
+// sessionState is the settings and the named prepared statements of a session or a connection. Equal texts of all sessions share
+// their memory.
 type sessionState struct {
 	settings     unique.Handle[routerlink.Settings]
 	maxStaleness time.Duration
@@ -68,7 +69,8 @@ func (s *sessionState) canReplace(other *sessionState) bool {
 }
 
 func findSetting(settings []routerlink.Setting, name string) *routerlink.Setting {
-	index, isFound := slices.BinarySearchFunc(settings, name, func(s routerlink.Setting, name string) int { return strings.Compare(s.Name, name) })
+	index, isFound := slices.BinarySearchFunc(settings, name,
+		func(s routerlink.Setting, name string) int { return strings.Compare(s.Name, name) })
 	if !isFound {
 		return nil
 	}

@@ -79,7 +79,8 @@ func newMetrics() metrics {
 	}
 	m := metrics{
 		faults: prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "faults_total",
-			Help: "Attempts that a fault has ended, by what followed. Only the action replay hides it from the client."}, []string{"fault", "action"}),
+			Help: "Attempts that a fault has ended, by what followed. Only the action replay hides it from the client."},
+			[]string{"fault", "action"}),
 		openedConnections: newCounter("opened_connections_total", "Logins on replicas."),
 		restorations:      newCounter("restorations_total", "Requests that gave a connection the settings or prepared statements of a session."),
 		refusedClients:    newCounter("refused_clients_total", "Clients that exceeded --max-clients."),

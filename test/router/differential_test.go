@@ -22,11 +22,14 @@ var (
 var generatedStatements = []string{
 	"BEGIN", "BEGIN", "COMMIT", "COMMIT", "ROLLBACK", "ROLLBACK", "COMMIT AND CHAIN", "SAVEPOINT s", "ROLLBACK TO s", "", "DISCARD ALL",
 	"SET work_mem = '5MB'", "SET LOCAL work_mem = '6MB'", "RESET ALL", "SET ROLE auditor", "RESET ROLE", "SET TIME ZONE 'Asia/Tokyo'",
-	"SET app.a = 1", "SET LOCAL app.b = 2", "SELECT set_config('app.a', name, false) FROM item WHERE id = 2", "SET slipstream.max_staleness = '1h'",
+	"SET app.a = 1", "SET LOCAL app.b = 2", "SELECT set_config('app.a', name, false) FROM item WHERE id = 2",
+	"SET slipstream.max_staleness = '1h'",
 	"SELECT current_user, current_setting('work_mem'), current_setting('app.a', true), current_setting('app.b', true)",
 	"SELECT current_user, current_setting('work_mem'), current_setting('app.a', true), current_setting('app.b', true)",
-	"SHOW slipstream.max_staleness", "SHOW TimeZone", "SELECT id FROM item WHERE id < 4 ORDER BY id", "SELECT 1 / (id - 2) FROM item ORDER BY id",
-	"SELECT repeat(name, 60) FROM item ORDER BY id", "COPY (SELECT 1) TO STDOUT", "TABLE missing", "DELETE FROM item", "SELECT xmin FROM item",
+	"SHOW slipstream.max_staleness", "SHOW TimeZone", "SELECT id FROM item WHERE id < 4 ORDER BY id",
+	"SELECT 1 / (id - 2) FROM item ORDER BY id",
+	"SELECT repeat(name, 60) FROM item ORDER BY id", "COPY (SELECT 1) TO STDOUT", "TABLE missing", "DELETE FROM item",
+	"SELECT xmin FROM item",
 	"PREPARE a AS SELECT 'SQL'", "EXECUTE a", "EXECUTE b", "DEALLOCATE a", "DEALLOCATE ALL",
 	"DECLARE c CURSOR FOR SELECT id FROM item ORDER BY id", "FETCH 2 FROM c", "DO $$BEGIN RAISE NOTICE 'notice'; END$$",
 	"SELECT name FROM pg_prepared_statements WHERE name !~ '^slipstream' ORDER BY name",
@@ -103,8 +106,8 @@ func hasFailedUnnamedParse(messages []pgproto3.FrontendMessage, transcript strin
 	return false
 }
 
-// TestRouterAnswersLikeAReplica sends generated sessions to both. Between the groups the routed one loses its replica, or its connection to
-// another client. The data does not change, so each transaction can move.
+// TestRouterAnswersLikeAReplica sends generated sessions to both. Between the groups the routed one loses its replica, or its
+// connection to another client. The data does not change, so each transaction can move.
 func TestRouterAnswersLikeAReplica(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, clustertest.Options{}, "--pool-size", "1")

@@ -44,7 +44,8 @@ func TestRunningReadSurvivesItsReplica(t *testing.T) {
 			}
 			sql := "SELECT inet_server_port() WHERE " + f.sleepOn(0)
 			simple.sendQuery(sql)
-			extended.send(&pgproto3.Parse{Name: "named", Query: sql}, &pgproto3.Bind{PreparedStatement: "named"}, &pgproto3.Execute{}, &pgproto3.Sync{})
+			extended.send(&pgproto3.Parse{Name: "named", Query: sql}, &pgproto3.Bind{PreparedStatement: "named"}, &pgproto3.Execute{},
+				&pgproto3.Sync{})
 			copying.sendQuery("COPY (" + sql + ") TO STDOUT")
 			for _, c := range []*client{simple, extended, copying} {
 				f.waitUntilSleeping(t, 0, c)
@@ -75,7 +76,8 @@ func TestFailoverOfTransactions(t *testing.T) {
 	}).runInOrder(t,
 		namedTest{"identical results", testTransactionMoves}, namedTest{"changed results", testTransactionIsInterrupted},
 		namedTest{"large result", testLargeResult}, namedTest{"missing table", testMissingTable}, namedTest{"dblink", testWriteIsNotRepeated},
-		namedTest{"cancel", testCancelAndTerminate}, namedTest{"stale replica", testStaleReplica}, namedTest{"monotonic", testReadsNeverGoBackwards},
+		namedTest{"cancel", testCancelAndTerminate}, namedTest{"stale replica", testStaleReplica},
+		namedTest{"monotonic", testReadsNeverGoBackwards},
 		namedTest{"crashing query", testCrashingQuery})
 }
 
@@ -126,7 +128,8 @@ func testLargeResult(t *testing.T, f *fleet) {
 	run := func(value string) []string {
 		f.useOnly(t, 0)
 		c := f.connect(t, "options=-c client_connection_check_interval=100")
-		c.sendQuery(fmt.Sprintf("SELECT n || repeat(%s::text, 1000) FROM generate_series(1, %d) n WHERE CASE WHEN n = %[2]d THEN %s ELSE true END",
+		c.sendQuery(fmt.Sprintf("SELECT n || repeat(%s::text, 1000) FROM generate_series(1, %d) n "+
+			"WHERE CASE WHEN n = %[2]d THEN %s ELSE true END",
 			value, rowCount, f.sleepOn(0)))
 		transcript := c.receive(1)
 		f.useOnly(t, 1)
@@ -141,7 +144,8 @@ func testLargeResult(t *testing.T, f *fleet) {
 		}
 	}
 	transcript = run("inet_server_port()")
-	if end := strings.Join(transcript[len(transcript)-2:], " "); end != "!40001 I" || strings.Contains(strings.Join(transcript, " "), strings.Repeat(f.getPort(1), 3)) {
+	if end := strings.Join(transcript[len(transcript)-2:], " "); end != "!40001 I" ||
+		strings.Contains(strings.Join(transcript, " "), strings.Repeat(f.getPort(1), 3)) {
 		t.Errorf("a result that differs on the other replica ends with %.100q, or mixes both", end)
 	}
 }
@@ -162,7 +166,8 @@ func testMissingTable(t *testing.T, f *fleet) {
 func testWriteIsNotRepeated(t *testing.T, f *fleet) {
 	c, primary := f.connect(t), f.ConnectPrimary(t)
 	config := primary.Config()
-	c.sendQuery(fmt.Sprintf("SELECT dblink_exec('host=%s port=%d dbname=%s user=app password=secret', 'INSERT INTO effect DEFAULT VALUES'), %s",
+	c.sendQuery(fmt.Sprintf("SELECT dblink_exec('host=%s port=%d dbname=%s user=app password=secret', "+
+		"'INSERT INTO effect DEFAULT VALUES'), %s",
 		config.Host, config.Port, config.Database, f.sleepOn(0)))
 	f.waitUntilSleeping(t, 0, c)
 	f.useOnly(t, 1)

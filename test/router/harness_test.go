@@ -145,7 +145,8 @@ func startFleet(t *testing.T, options clustertest.Options, routerArguments ...st
 	options.ConfigureNode = func(config *cluster.NodeConfig) {
 		switch config.Role {
 		case cluster.RoleReplica:
-			f.routerLinks, f.relayLinks = append(f.routerLinks, startLink(t, config.ListenAddress)), append(f.relayLinks, startLink(t, config.RelayAddresses[0]))
+			f.routerLinks, f.relayLinks = append(f.routerLinks, startLink(t, config.ListenAddress)),
+				append(f.relayLinks, startLink(t, config.RelayAddresses[0]))
 			config.RelayAddresses = []string{f.relayLinks[config.Index].getAddress()}
 		case cluster.RoleRouter:
 			config.RelayAddresses, config.ReplicaAddresses = nil, nil

@@ -48,7 +48,8 @@ func startReaders(t *testing.T, f *fleet, count int, parameters ...string) (stop
 				}
 				previous = value
 				readCount.Add(1)
-				for duration, longest := int64(time.Since(startedAt)), maxDuration.Load(); duration > longest && !maxDuration.CompareAndSwap(longest, duration); {
+				for duration, longest := int64(time.Since(startedAt)), maxDuration.Load(); duration > longest &&
+					!maxDuration.CompareAndSwap(longest, duration); {
 					longest = maxDuration.Load()
 				}
 			}

@@ -200,7 +200,8 @@ func testWrongToken(t *testing.T, f *fleet) {
 	router, err := f.AddRouter()
 	testsupport.RequireNoError(t, err)
 	router.Kill()
-	router.Arguments = append(router.Arguments, "--token-file", testsupport.WriteFile(t, "token", "a token that no replica has"), "--connect-timeout", "100ms")
+	router.Arguments = append(router.Arguments, "--token-file", testsupport.WriteFile(t, "token", "a token that no replica has"),
+		"--connect-timeout", "100ms")
 	testsupport.RequireNoError(t, router.Start())
 	pgtest.WaitUntil(t, "the status names the token", func() bool {
 		status := f.GetRouterStatus(t, 1)

@@ -39,7 +39,8 @@ func testSettingsFollow(t *testing.T, f *fleet) {
 		{"SET ROLE auditor", "SELECT current_user", "auditor"},
 		{"SET slipstream.max_staleness = '90s'", "SHOW slipstream.max_staleness", "90s"},
 		{`SET app.tenant = 'ü''\'`, "SELECT current_setting('app.tenant', true)", `ü'\`},
-		{"SELECT set_config('app.' || 'computed', name, false) FROM item WHERE id = 3", "SELECT current_setting('app.computed', true)", "item 3"},
+		{"SELECT set_config('app.' || 'computed', name, false) FROM item WHERE id = 3", "SELECT current_setting('app.computed', true)",
+			"item 3"},
 		{"SELECT assign('app.argument', 'x')", "SELECT current_setting('app.argument', true)", "x"},
 		{"SELECT assign_region()", "SELECT current_setting('app.region', true)", "north"},
 		{"SELECT set_limit(0.75)", "SELECT show_limit()", "0.75"},
@@ -103,7 +104,8 @@ func testStatementsFollow(t *testing.T, f *fleet) {
 
 // testStatementKeepsItsTypes guards the drivers that decode results by the types that they were told at first.
 func testStatementKeepsItsTypes(t *testing.T, f *fleet) {
-	f.ExecPrimary(t, "CREATE TABLE altered (id int PRIMARY KEY, value int); INSERT INTO altered VALUES (1, 2); GRANT SELECT ON altered TO app")
+	f.ExecPrimary(t, "CREATE TABLE altered (id int PRIMARY KEY, value int); INSERT INTO altered VALUES (1, 2);"+
+		"GRANT SELECT ON altered TO app")
 	f.WaitUntilCaughtUp(t)
 	earlier, later := f.connect(t), f.connect(t)
 	earlier.prepare("read", "SELECT value FROM altered")
@@ -207,7 +209,8 @@ func testLargeMessages(t *testing.T, f *fleet) {
 	c.expectResponse("a long pipeline", strings.Repeat(value[:1000]+" ", count)+"I")
 	<-sent
 
-	c.send(&pgproto3.Parse{Query: "SELECT 1 / 0"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Query{String: "SELECT 1"}, &pgproto3.Sync{})
+	c.send(&pgproto3.Parse{Query: "SELECT 1 / 0"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Query{String: "SELECT 1"},
+		&pgproto3.Sync{})
 	c.expectResponse("a query that follows an error without Sync", "parsed !22012 I")
 	c.send(&pgproto3.Query{String: "SELECT '" + strings.Repeat("x", 17<<20) + "'"})
 	if response := strings.Join(c.receive(unlimited), " "); !strings.HasSuffix(response, "closed") {

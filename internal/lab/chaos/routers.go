@@ -55,7 +55,8 @@ func (r *reader) runPlainReads(parent context.Context, random *rand.Rand, meanPa
 	sql := "SELECT current_setting('chaos.session')::bigint, * FROM (" + formatDigestQuery(replicaPositionSQL, smallTables) + ") digests"
 	for taggedNumber := int64(0); notify.Sleep(parent, time.Duration(random.ExpFloat64()*float64(meanPause))); {
 		ctx, cancel := context.WithTimeout(parent, readTimeout)
-		read := checker.Read{Node: r.node, Start: r.recorder.now(), MaxStaleness: checker.LagBound, IsPlain: true, Digests: map[checker.Table]checker.Digest{}}
+		read := checker.Read{Node: r.node, Start: r.recorder.now(), MaxStaleness: checker.LagBound, IsPlain: true,
+			Digests: map[checker.Table]checker.Digest{}}
 		conn, err := r.connect(ctx)
 		if err == nil && taggedNumber != r.number {
 			if _, err = conn.Exec(ctx, fmt.Sprint("SET chaos.session = ", r.number)); err == nil {

@@ -29,7 +29,8 @@ func checkRouterSessions(recorded, lastTimeline *History) []Violation {
 			if previous := positions[read.Session]; read.Position < previous {
 				violations.add(Routing, node, read.End, "session %d has read position %s after %s", read.Session, read.Position, previous)
 			} else if lostEnd := lostEnds[read.Session]; lostEnd != 0 && read.Position > lostEnd {
-				violations.add(Routing, node, read.End, "session %d has read position %s after commits that the primary has lost", read.Session, read.Position)
+				violations.add(Routing, node, read.End, "session %d has read position %s after commits that the primary has lost", read.Session,
+					read.Position)
 			}
 			positions[read.Session] = read.Position
 			for _, promotion := range recorded.Promotions {

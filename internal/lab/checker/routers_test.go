@@ -30,13 +30,16 @@ func TestRouterChecks(t *testing.T) {
 		{name: "lost history", reads: []Read{answer(1, second, 150), answer(1, 2*second, 300)}, lostCount: 1, expected: "has lost"},
 		{name: "needless failure", reads: []Read{failure}, expected: "replica-0 could answer"},
 		{name: "no healthy replica", reads: []Read{failure}, replicaEpisode: []episode{{start: 19 * second, recovered: 30 * second}}},
-		{name: "router's fault", reads: []Read{answer(1, second, 10), failure}, faults: []Fault{{Node: router, Start: 2 * second, End: 3 * second}}},
+		{name: "router's fault", reads: []Read{answer(1, second, 10), failure},
+			faults: []Fault{{Node: router, Start: 2 * second, End: 3 * second}}},
 	} {
 		recorded := &History{Run: Run{Routers: []string{router}, Replicas: []string{"replica-0"}}, Reads: test.reads, Faults: test.faults,
-			Promotions: []Promotion{{Fork: 100, LostEnd: 200}}, Samples: []Sample{{Node: "replica-0", Start: 20 * second, End: 20 * second, State: "serving"}}}
+			Promotions: []Promotion{{Fork: 100, LostEnd: 200}},
+			Samples:    []Sample{{Node: "replica-0", Start: 20 * second, End: 20 * second, State: "serving"}}}
 		last := *recorded
 		last.Reads = last.Reads[test.lostCount:]
-		violations := slices.Concat(checkRouterSessions(recorded, &last), checkRouterAvailability(&last, map[string][]episode{"replica-0": test.replicaEpisode}))
+		violations := slices.Concat(checkRouterSessions(recorded, &last),
+			checkRouterAvailability(&last, map[string][]episode{"replica-0": test.replicaEpisode}))
 		if len(violations) != min(1, len(test.expected)) || len(violations) == 1 && !strings.Contains(violations[0].Message, test.expected) {
 			t.Errorf("%s: got %v, expected %q", test.name, violations, test.expected)
 		}

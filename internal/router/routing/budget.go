@@ -12,7 +12,8 @@ const (
 	budgetRate = 500
 )
 
-// Budget limits the repetitions of all sessions, with a token bucket for each Fault. Its zero value is full, and it is safe for concurrent use.
+// Budget limits the repetitions of all sessions, with a token bucket for each Fault. Its zero value is full, and it is safe for
+// concurrent use.
 type Budget struct {
 	mutex sync.Mutex
 	// fullAt is when each bucket will be full again.

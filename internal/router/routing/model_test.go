@@ -69,14 +69,16 @@ func (m *model) choose(refusals map[ReplicaID]int) bool {
 		id = m.session.Choose(m.fleet, m.now, m.random.Float64)
 	}
 	if id == 0 {
-		m.check(!slices.ContainsFunc(m.fleet, func(r Replica) bool { return r.IsServing && refusals[r.ID] == 0 }), "a serving replica is left unused")
+		m.check(!slices.ContainsFunc(m.fleet, func(r Replica) bool { return r.IsServing && refusals[r.ID] == 0 }),
+			"a serving replica is left unused")
 		return false
 	}
 	chosen := m.fleet.Find(id)
 	m.check(chosen.IsServing, "replica %d does not serve", id)
 	m.check(refusals[id] <= 1, "replica %d has refused the request %d times", id, refusals[id])
 	if len(m.session.request.tried) == 0 && chosen.Staleness > defaultMaxStaleness {
-		m.check(!slices.ContainsFunc(m.fleet, func(r Replica) bool { return r.IsServing && r.Staleness < time.Second }), "a stale replica is preferred")
+		m.check(!slices.ContainsFunc(m.fleet, func(r Replica) bool { return r.IsServing && r.Staleness < time.Second }),
+			"a stale replica is preferred")
 	}
 	m.hasConnection = true
 	return true
@@ -137,7 +139,8 @@ func (m *model) runGroup() {
 		m.actionCounts[action]++
 
 		isBound, isRefusal := m.isPinned || m.hasEffect, fault <= FaultMissing
-		hasFreshReplica := slices.ContainsFunc(m.fleet, func(r Replica) bool { return r.ID != s.Replica && r.IsServing && r.Staleness < time.Second })
+		hasFreshReplica := slices.ContainsFunc(m.fleet,
+			func(r Replica) bool { return r.ID != s.Replica && r.IsServing && r.Staleness < time.Second })
 		isDown := fault == FaultLost || fault == FaultStoreLost || fault == FaultSilent && !m.fleet.Find(s.Replica).IsServing
 		if faultCount++; faultCount == 1 && !isBound && !m.isTruncated && !isCanceled && hasFreshReplica && isDown {
 			m.check(action == ActionReplay, "the client sees a single fault that another replica could hide")

@@ -198,7 +198,8 @@ func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budg
 	canReplay := !isBound && !s.span.isTruncated && !attempt.IsCanceled
 	switch fault {
 	case FaultStale, FaultConflict, FaultMissing:
-		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered && s.retryRefusal(fault, attempt, fleet, budget, now) {
+		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered &&
+			s.retryRefusal(fault, attempt, fleet, budget, now) {
 			return ActionReplay
 		}
 		return ActionContinue
@@ -236,7 +237,8 @@ func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budg
 	}
 }
 
-// giveUp ends the transaction. With mayResend the gateway gets the group again, and so decides which of its statements fails: ROLLBACK does not.
+// giveUp ends the transaction. With mayResend the gateway gets the group again, and so decides which of its statements fails:
+// ROLLBACK does not.
 func (s *Session) giveUp(mayResend bool) Action {
 	switch {
 	case s.span.isPinned || s.group.hasChangedState:
