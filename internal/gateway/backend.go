@@ -41,6 +41,8 @@ type request struct {
 	precedesRequirementCheck bool
 	// returnsSettings is set on the execution of a Setting or Session.
 	returnsSettings bool
+	// isMark is set on the last request of queueMark. needsReports is set on an execution whose result can be refused without an error.
+	isMark, needsReports bool
 	// hasLastingEffects is set if no rollback undoes the request.
 	hasLastingEffects bool
 	// requirements is that of the request's statement, or nil.

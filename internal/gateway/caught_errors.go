@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
@@ -37,7 +38,7 @@ var (
 	errAlteredTrace = &pgwire.Error{Code: pgerrcode.FeatureNotSupported,
 		Message: "the query assigns a debugging parameter on which the replica's checks depend",
 		Hint: "Leave debug_print_rewritten, debug_print_plan, debug_pretty_print and trace_notify unchanged. " +
-			"With client_min_messages = log or lower in a function, set client_encoding to UTF8."}
+			"If a function resets client_min_messages or sets it to log or lower, set client_encoding to UTF8."}
 )
 
 // unavailableKind is a value of the first column of slipstream.list_unavailable_objects.
@@ -104,7 +105,9 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 	for _, object := range objects {
 		effect := unavailableEffects[object.kind]
 		token, isOperator := statement.GetOperatorToken(object.name)
-		if !isOperator {
+		if lastPeriod := strings.LastIndexByte(object.name, '.'); object.kind == kindParameter && lastPeriod >= 0 {
+			token = getNameWord(object.name[lastPeriod:]).ToQuoted()
+		} else if !isOperator {
 			token = getNameToken(object.name)
 		}
 		if object.name == "" {
@@ -117,6 +120,11 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 			i.byCall[object.functionOID] |= effect
 		}
 		i.hasMissingName = i.hasMissingName || object.kind == kindMissing
+	}
+	for _, word := range statement.AppendWords(nil, "regtype regconfig regdictionary regcollation regoper regoperator") {
+		if i.hasMissingName { // A cast to one of these types looks up a computed name.
+			i.byWord[word] |= usesMissingName
+		}
 	}
 }
 
@@ -139,6 +147,8 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 		found |= needsSuperuser
 	}
 	switch {
+	case found&setsUnknownSetting != 0:
+		return errUnknownSetting
 	case found&catchesErrors == 0:
 		return nil
 	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:
@@ -151,22 +161,26 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 	return nil
 }
 
-// findHiddenError takes further objects and command words of the traced statement, and returns its refusal or nil.
-func (s *session) findHiddenError(objectOIDs map[uint32]bool, commandWords []statement.TokenHash) *pgwire.Error {
+// findHiddenError takes further findings of the traced statement, and returns its refusal or nil.
+func (s *session) findHiddenError(found *plantrace.Findings) *pgwire.Error {
+	const setConfigOID = 2078
 	r, index := &s.reports, s.definitionIndex
-	var called statementEffects
-	for oid, isDefinition := range objectOIDs {
+	called := statementEffects(found.CommandEffects)
+	if _, isCalled := found.ObjectOIDs[setConfigOID]; isCalled { // It does not report the role, or a name with a period.
+		called |= r.possibleEffects & namesSuperuserParameter
+	}
+	for oid, isDefinition := range found.ObjectOIDs {
 		called |= index.byCall[oid]
 		if nodes := index.graph.byOwner[oid]; isDefinition && len(nodes) > 0 && !nodes[0].isOwn {
 			r.reachedEffects |= index.byOwner[oid] &^ callsDeniedFunction // Its own trace tells a denied function from an overload.
 		}
 	}
-	for _, word := range commandWords {
+	for word := range found.CommandWords {
 		r.reachedEffects |= index.byWord[word] & (namesSuperuserParameter | altersTrace)
 	}
 	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && (r.reachedEffects|r.possibleEffects)&changesSettings != 0 {
 		return errAlteredTrace
-	} else if called != 0 || len(commandWords) > 0 { // A cached plan or an earlier statement's cursor can run the handler.
+	} else if called != 0 || len(found.CommandWords) > 0 { // A cached plan or an earlier statement's cursor can run the handler.
 		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser | changesSettings)
 	}
 	return s.checkHandlers(r.reachedEffects)

@@ -114,24 +114,14 @@ var sourceEffects = makeEffectIndex(map[statementEffects]string{
 	changesSettings | computesSQL: "execute",
 })
 
-// inlineCodeEffects replaces sourcePatterns for a DO block, of which only the words are kept.
+// inlineCodeEffects replaces codePatterns for a DO block, of which only the words are kept.
 var inlineCodeEffects = makeEffectIndex(map[statementEffects]string{catchesErrors: "exception"})
-
-var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
 
 // The source of a stored query tree has only the words of describeDefinitionsSQL, and so never matches codePattern.
 var (
 	codePattern        = regexp.MustCompile(`(?i)\b(begin|select)\b`)
-	relationUsePattern = regexp.MustCompile(`(?i)(from|table|copy|execute)\b|'|\$\w*\$`)
+	relationUsePattern = regexp.MustCompile(`(?i)(from|table|copy|execute|fetch)\b|'|\$\w*\$`)
 )
-
-// sourcePatterns holds the effects that a single word of a function's source or SET clauses would give too often.
-var sourcePatterns = map[statementEffects]*regexp.Regexp{
-	lowersMessageLevel:            regexp.MustCompile(`(?i)client_min_messages\W+(to\W+)?(debug|log)`),
-	catchesErrors:                 regexp.MustCompile(`(?i)\bexception\s*(when\b|--|/\*)`),
-	namesIsolationLevel:           regexp.MustCompile(`(?i)\breset\s+transaction\b`),
-	computesSQL | changesSettings: escapedNamePattern,
-}
 
 // definitionVersion identifies one version of a row of definitionsSQL.
 type definitionVersion struct {
@@ -171,12 +161,7 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 		b.addPrivilegeTokens("has_type_privilege(oid, name)")
 	}
 	b.setsOnlySession = statement.SetsOnlySession(source)
-	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
-	for effect, pattern := range sourcePatterns {
-		if pattern.MatchString(text) {
-			b.effects |= effect
-		}
-	}
+	b.effects |= findCodeEffects(slices.Concat([]byte(source+" "), bytes.Join(clauses, []byte(" "))))
 }
 
 type revisionedIndex struct {
@@ -299,7 +284,7 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		words := statement.AppendNameTokens(statement.AppendWords(nil, source), string(source))
 		for _, clause := range clauses {
 			name, _, _ := bytes.Cut(clause, []byte("="))
-			words = statement.AppendWords(words, name)
+			words = statement.AppendNameTokens(statement.AppendWords(words, name), string(name))
 		}
 		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), hasClauses: len(clauses) > 0}
 		if body.hasUntracedCalls, body.isDomainCheck, body.isOwn = hasUntracedCalls, isDomainCheck, isOwn; isOwn {

@@ -41,6 +41,8 @@ const (
 	readsSequence
 	namesSequence
 	namesSequenceColumn
+	// setsUnknownSetting is set if it may run SET or RESET on a misspelled name of the gateway's settings.
+	setsUnknownSetting
 	// needsTrace is set by findEffects for the queries that need queueTrace.
 	needsTrace
 
@@ -184,7 +186,8 @@ func (s *session) findEffects(query *statement.Statement) statementEffects {
 	} else if found&movesCursor != 0 && current.hasTransactionSnapshot() {
 		found |= current.effects & (handlerEffects | namesRequirement | changesSettings)
 	}
-	if found&(readsUnreplicatedData|computesSQL) != 0 || s.checkHandlers(found) != nil {
+	// Only the words of a DO block are kept, so the trace shows its commands.
+	if found&(readsUnreplicatedData|computesSQL) != 0 || query.Command == statement.CommandDo || s.checkHandlers(found) != nil {
 		found |= needsTrace
 	}
 	return found
@@ -198,8 +201,9 @@ func (s *session) evaluatesNothing(query *statement.Statement) bool {
 // prepareForEffects queues what must precede the planning of a query in the current block, once for each statement.
 func (s *session) prepareForEffects(found statementEffects) {
 	current := s.block.Load()
-	added := found &^ current.preparedEffects
-	current.preparedEffects |= found
+	withHandlers := found | current.effects&catchesErrors // A mark also follows a statement with a handler.
+	added := withHandlers &^ current.preparedEffects
+	current.preparedEffects |= withHandlers
 	if mayReadSequence(found) && !mayReadSequence(found&^added) {
 		s.queueSequenceValues()
 	}
@@ -215,7 +219,7 @@ func (s *session) prepareForEffects(found statementEffects) {
 	}
 	if added&needsTrace != 0 {
 		s.queueTrace(found)
-	} else if added&changesSettings != 0 && slices.ContainsFunc(s.backend.requests, request.isClientExecution) {
+	} else if added&(changesSettings|catchesErrors) != 0 && slices.ContainsFunc(s.backend.requests, request.isClientExecution) {
 		s.queueMark(endTraceSQL, 0, 0)
 	}
 }

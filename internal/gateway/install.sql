@@ -82,13 +82,14 @@ END $$;
 -- The reports are those that plantrace/collector.go reads. The SET clause keeps them from the client, whose encoding could reject their context.
 CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
-    RAISE LOG 'slipstream report: mark';
+    RAISE LOG 'slipstream report: mark' USING ERRCODE = 'SS0A1';
     SET debug_print_rewritten = off;
     SET debug_print_plan = off;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.report_trace(has_plans boolean, has_large_objects boolean) RETURNS void
-LANGUAGE plpgsql SET client_min_messages = error AS 'BEGIN RAISE LOG ''slipstream report: trace % %'', has_plans, has_large_objects; END';
+LANGUAGE plpgsql SET client_min_messages = error
+AS $$ BEGIN RAISE LOG 'slipstream report: trace % %', has_plans, has_large_objects USING ERRCODE = 'SS0A1'; END $$;
 
 -- Until slipstream.end_trace, makes the backend log each new query tree. Plans are optional, because they contain the values of parameters.
 -- is_lossy means that the client's encoding lacks characters of the database's, so that a copy of a tree for the client could raise an error.
@@ -130,7 +131,8 @@ DECLARE
 BEGIN
     IF session_user <> 'slipstream_store' THEN
         RAISE LOG 'slipstream report: assignment % %=%', setting_value IS NULL, left(setting_name, 128),
-            CASE WHEN is_own THEN left(btrim(setting_value, E' \n'), 256) END;
+            CASE WHEN is_own OR lower(setting_name) = 'client_min_messages' THEN left(btrim(setting_value, E' \n'), 256) END
+            USING ERRCODE = 'SS0A1';
     END IF;
     RETURN CASE WHEN is_own THEN 'slipstream_session.' || substr(setting_name, 12) ELSE setting_name END;
 END $$;
@@ -205,9 +207,19 @@ BEGIN
         (SELECT setting FROM pg_config() c WHERE c.name = 'PKGLIBDIR'), '/', regexp_replace(probin, '^[$]libdir/', '')) END
     FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL;
 
-    RETURN QUERY SELECT 'parameter', 0::oid, s.name, '' FROM pg_settings s WHERE context = 'superuser' AND strpos(s.name, '.') = 0
-        AND s.name NOT IN (SELECT granted FROM slipstream.list_superuser_parameters() granted)
-    UNION ALL VALUES ('parameter', 0::oid, 'session_authorization', ''), ('superuser', 0, 'pg_replication_origin_status', '');
+    -- A library defines its parameters when it is loaded.
+    FOR function_oid IN SELECT min(oid) FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL GROUP BY probin LOOP
+        BEGIN
+            PERFORM fmgr_c_validator(function_oid);
+        EXCEPTION WHEN OTHERS THEN -- No client can load it either.
+        END;
+    END LOOP;
+    RETURN QUERY SELECT 'parameter', 0::oid, s.name, '' FROM pg_settings s WHERE context = 'superuser'
+        AND lower(s.name) NOT IN (SELECT granted FROM slipstream.list_superuser_parameters() granted)
+    UNION ALL VALUES ('parameter', 0::oid, 'session_authorization', ''), ('superuser', 0, 'pg_replication_origin_status', '')
+    -- A superuser that is not in slipstream_role_all cannot assume every role.
+    UNION ALL SELECT 'parameter', 0, 'role', '' WHERE EXISTS (SELECT member FROM pg_auth_members WHERE roleid = 'slipstream_superusers'::regrole
+        EXCEPT SELECT member FROM pg_auth_members WHERE roleid = to_regrole('slipstream_role_all'));
 END $$;
 
 -- The parameters of the context "superuser" that the primary's superusers may set. Version 14 has no privileges on parameters.

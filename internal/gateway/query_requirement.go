@@ -115,6 +115,9 @@ func (s *session) applyAssignments(assignments map[string]string) {
 	}
 	requirements := cmp.Or(caller.requirements, newQueryRequirements())
 	for name, value := range assignments {
+		if name == notificationTraceSetting {
+			s.fail(errAlteredTrace)
+		}
 		if s.check(checkSettingName(name)); caller.returnsSettings || !strings.HasPrefix(name, statement.SettingPrefix) {
 			continue
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -20,7 +19,8 @@ import (
 //  1. It reads the log after each read from its backend, so it has every record that precedes a response.
 //  2. It applies them before it relays a result, a notice or an error, and before an exchange ends.
 //  3. The backend can be ahead of the response. So it writes a mark before a statement that may report, and the
-//     findings after a mark wait for the response to that mark.
+//     findings after a mark wait for the response to that mark. Any other statement can cause only a refusal
+//     that no handler catches, so the findings also wait while the results are those of an earlier statement.
 
 // refusalSchema is the schema name in the error of slipstream.raise_refusal.
 const refusalSchema = "slipstream_refusal"
@@ -34,6 +34,8 @@ const (
 	notificationTraceSetting = "trace_notify"
 	endTraceSQL              = "SELECT slipstream.end_trace()"
 )
+
+var declareWord = getNameWord("declare")
 
 var transactionColumnTokens = map[statement.TokenHash]bool{getNameWord(transactionColumnWord): true}
 
@@ -58,6 +60,7 @@ type backendReports struct {
 // subscribeToReports requires an idle backend.
 func (s *session) subscribeToReports() {
 	s.reports.collector.IsStricter = isStricterValue
+	s.reports.collector.InspectCommand = func(text []byte) uint32 { return uint32(findCodeEffects(text)) }
 	s.reports.subscription = s.server.config.StoreLog.Subscribe(s.backend.processID, s.reports.collector.Consume)
 }
 
@@ -68,13 +71,15 @@ func (s *session) queueMark(sql string, possible, reached statementEffects) {
 		s.applyFindings()
 		r.answeredMarkCount, r.possibleEffects, r.reachedEffects = r.answeredMarkCount+1, possible, reached
 	})
+	s.backend.requests[len(s.backend.requests)-1].isMark = true
 }
 
 // queueTrace makes the store log the statement's query trees. Nothing else tells a system column from an alias
 // or a variable of the same name, in functions too, or shows the objects of computed SQL.
 func (s *session) queueTrace(found statementEffects) {
 	current := s.block.Load()
-	hasPlans := found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(current.latestWords, transactionColumnTokens)
+	hasPlans := found&readsUnreplicatedData != 0 &&
+		(slices.Contains(current.latestWords, declareWord) || s.definitionIndex.graph.canReach(current.latestWords, transactionColumnTokens))
 	arguments := map[bool]string{true: "true", false: "false"}
 	if s.reports.checkedIndex != s.definitionIndex || s.checkHandlers(found) != nil {
 		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
@@ -85,7 +90,7 @@ func (s *session) queueTrace(found statementEffects) {
 }
 
 // refusableEffects are those of the definitions whose query trees can cause a refusal.
-const refusableEffects = readsUnreplicatedData | handlerEffects&^(catchesErrors|runsAsSuperuser)
+const refusableEffects = readsUnreplicatedData | setsUnknownSetting | handlerEffects&^(catchesErrors|runsAsSuperuser)
 
 // notePlannedEffects records that the backend may cache a plan with the effects found. A cached plan has no tree in a later trace.
 func (s *session) notePlannedEffects(found statementEffects) {
@@ -105,6 +110,10 @@ func (s *session) notePreparedStatement(prepared *statement.Statement) {
 
 var errUntracedPrepare = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: "a replica with PostgreSQL 14 cannot check a statement that one query both prepares and executes", Hint: "Prepare it in an earlier query."}
+
+var errUnexpandedCursor = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+	Message: "a replica cannot check a computed DECLARE whose views or policies can read data that is not replicated, such as xmin",
+	Hint:    "Use OPEN ... FOR EXECUTE."}
 
 // checkUntracedPrepare covers a statement that a traced query prepares. It has a tree only after the next DISCARD PLANS.
 func (s *session) checkUntracedPrepare(found *plantrace.Findings) {
@@ -133,10 +142,26 @@ func (s *session) checkReports(index int, responseType byte) {
 			s.abort(pgwire.NewError(pgerrcode.IOError, "the replica cannot read its store's log: %v", err))
 		}
 	}
-	if requests := s.backend.requests[index:]; len(r.pending) > 0 && responseType != 'E' &&
+	if requests := s.backend.requests[index:]; len(r.pending) > 0 && responseType != 'E' && !precedesReporter(requests) &&
 		(responseType == 'N' || requests[0].isClientExecution() || !slices.ContainsFunc(requests[1:], request.isFromClient)) {
 		s.applyFindings()
 	}
+}
+
+// precedesReporter reports whether the next execution in requests needs no report, and another one precedes the next mark.
+func precedesReporter(requests []request) bool {
+	hasExecution := false
+	for index := range requests {
+		if next := &requests[index]; next.isMark || next.needsReports && !hasExecution {
+			return false
+		} else if next.isClientExecution() {
+			if hasExecution {
+				return true
+			}
+			hasExecution = true
+		}
+	}
+	return false
 }
 
 func (r *backendReports) takeFindings() {
@@ -161,7 +186,12 @@ func (s *session) applyFindings() {
 		if current := s.block.Load(); current != nil && current.effects&needsTrace != 0 {
 			s.noteTracedObjects(found.ObjectOIDs)
 			s.checkUntracedPrepare(found)
-			s.check(s.findHiddenError(found.ObjectOIDs, slices.Collect(maps.Keys(found.CommandWords))))
+			s.check(s.findHiddenError(found))
+			for oid := range found.UnexpandedOIDs {
+				if s.definitionIndex.byOwner[oid]&readsUnreplicatedData != 0 {
+					s.fail(errUnexpandedCursor)
+				}
+			}
 		}
 		for name := range found.AssignedNames {
 			if s.router.isActive() {

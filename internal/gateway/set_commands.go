@@ -15,6 +15,10 @@ var errSetCommand = &pgwire.Error{Code: pgerrcode.FeatureNotSupported,
 	Message: "terminating connection because a function or DO block ran SET or RESET on a slipstream parameter",
 	Hint:    "Inside a query, state a freshness requirement with set_config, as in set_config('slipstream.max_staleness', '0', true)."}
 
+// errUnknownSetting covers the other names, which the store cannot list. findCodeEffects finds them.
+var errUnknownSetting = &pgwire.Error{Code: pgerrcode.UndefinedObject,
+	Message: "a function or DO block has SET or RESET of an unrecognized slipstream parameter", Hint: errSetCommand.Hint}
+
 // setCommandCheck is the state of that check.
 type setCommandCheck struct {
 	// isDue is set from a query that may change settings to the next check.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -130,7 +131,11 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	}
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error. An integer limit needs EXECUTE on int8.
-		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT '1'"}, responseDiscard)
+		columns := ""
+		if slices.Contains(next.Words, getNameWord("pg_authid")) { // The trace refuses some of its columns.
+			columns = "*"
+		}
+		s.backend.queueCommand(command{sql: "SELECT " + columns + " FROM ONLY " + next.CopyTable + " LIMIT '1'"}, responseDiscard)
 	}
 	if s.isPreparingWrite(next) {
 		s.backend.queueSavepoint()
@@ -143,6 +148,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	queue()
 	execution := &s.backend.requests[len(s.backend.requests)-1]
 	execution.hasLastingEffects, execution.returnsSettings = effects.isPossible, next.Kind != statement.Query
+	execution.needsReports = s.block.Load().latestEffects&(catchesErrors|changesSettings|needsTrace) != 0
 	s.noteResolutionChanges(next, assignments)
 	if s.noteAssignments(assignments) {
 		s.block.Load().hasUncheckedEffects = true

@@ -69,3 +69,37 @@ func TestSetClauseIsRefusedAndRoleDefaultsApply(t *testing.T) {
 		c.checkSeedCount(1)
 	})
 }
+
+func TestHandlerCannotHideADeniedCommand(t *testing.T) {
+	t.Parallel()
+	const handler, refused = " EXCEPTION WHEN OTHERS THEN RETURN 'fallback'; END $$;", "55000..."
+	c := startCluster(t, clustertest.Options{Fixture: `
+		CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE admin LOGIN SUPERUSER PASSWORD 'secret'; CREATE ROLE bob;
+		CREATE EXTENSION pg_trgm;
+		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY", "collcollate": "xx_YY", "collctype": "xx_YY"}')).*
+			FROM pg_collation c WHERE collname = 'POSIX';
+		CREATE FUNCTION run(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done'; END $$;
+		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
+		CREATE FUNCTION try_load() RETURNS text LANGUAGE plpgsql AS $$ BEGIN LOAD 'auto_explain'; RETURN 'done';` + handler + `
+		CREATE FUNCTION try_role(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('role', $1, true);` + handler,
+		StoreSettings: map[string]string{"session_preload_libraries": "auto_explain"}})
+	admin, alice := formatLogin("admin"), formatLogin("alice")
+	for _, sql := range []string{
+		"SELECT try_load()", "SELECT try('CHECK' || 'POINT')", "SELECT try('COPY (SELECT) TO ''/dev/null''')",
+		"SELECT try('SET LOCAL ROLE pg_' || 'write_all_data')", "SELECT try('SET LOCAL SESSION AUTHORIZATION bob')",
+		"SELECT try('SET LOCAL auto_explain.log_' || 'analyze = on')", "SELECT try('SELECT set_config(''auto_explain.log_analyze'', ''on'', true)')",
+		"SELECT run('DO ''BEGIN SET LOCAL deadlock_timeout = 5; EXCEP' || 'TION WHEN OTHERS THEN NULL; END''')",
+		"DO 'BEGIN CHECKPOINT; EXCEPTION WHEN OTHERS THEN NULL; END'", "SELECT try('SHOW slipstream.max_staleness')",
+		"COPY pg_authid TO STDOUT",
+	} {
+		c.checkReplica(admin, sql, refused)
+	}
+	c.checkBoth(admin, "SELECT try('SET LOCAL ROLE bob'), try('SET LOCAL app.role = 1'), try('SET LOCAL pg_trgm.similarity_threshold = 0.5')", "done|done|done")
+	c.checkBoth(alice, "SELECT try_load(), try('SET LOCAL ROLE bob')", "fallback|fallback")
+	// No server on this machine has the locale, so a physical standby runs the handler too.
+	c.checkBoth(alice, `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx_YY"')`, "fallback")
+
+	c.exec("GRANT admin TO alice") // From here on, admin can assume only the roles that it was granted.
+	c.checkReplica(admin, "SELECT try('SET LOCAL RO' || 'LE bob')", refused)
+	c.checkReplica(admin, "SELECT try_role('bob')", refused)
+}

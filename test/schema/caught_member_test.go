@@ -29,13 +29,14 @@ func TestHandlerCannotHideAnUnavailableMember(t *testing.T) {
 	for name, expression := range map[string]string{
 		"call_placeholder": "get_seven()", "call_missing": "measure_code('a')", "call_polymorphic": "measure_value(1)", "call_denied": "get_version()",
 		"call_overloads": "get_version(1) + length(text 'a')", "use_type": "num_nonnulls('a'::code)", "use_operator": "'a' <=> 'b'",
+		"use_computed":  "length(concat('co', 'de')::regtype::text)",
 		"use_collation": "length('a' COLLATE plain)", "use_configuration": "length(to_tsvector('tagging', 'a'))",
 	} {
 		fixture += "CREATE FUNCTION " + name + "() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN " + expression + "; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;"
 	}
 	c := clustertest.Start(t, clustertest.Options{PrimarySettings: settings, StoreSettings: settings, Fixture: fixture})
 	queries := []string{"SELECT call_placeholder()", "SELECT call_missing()", "SELECT call_polymorphic()", "SELECT use_type()", "SELECT use_operator()",
-		"SELECT use_collation()", "SELECT try('SELECT num_nonnulls(''a''::co' || 'de)')", "SELECT call_denied()"}
+		"SELECT use_collation()", "SELECT use_computed()", "SELECT try('SELECT num_nonnulls(''a''::co' || 'de)')", "SELECT call_denied()"}
 	checkSameOutcomes(t, c, "NONE", queries[:len(queries)-2]...)
 	c.ExecPrimary(t, "CREATE EXTENSION absent")
 	checkSameOutcomes(t, c, "NONE", "SELECT call_overloads()", "SELECT use_configuration()")

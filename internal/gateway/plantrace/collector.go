@@ -37,12 +37,16 @@ type Findings struct {
 	PreparesStatement, ExecutesStatement bool
 	// ObjectOIDs holds the relations and functions of the query trees. The value is true for a view or function that is not built in.
 	ObjectOIDs map[uint32]bool
+	// UnexpandedOIDs holds the relations of the cursors whose views and policies show in neither a tree nor a plan.
+	UnexpandedOIDs map[uint32]bool
 	// CommandWords holds the words of the traced utility statements, and the built-in parameters in set_config.
 	CommandWords map[statement.TokenHash]bool
+	// CommandEffects is the union of the results of Collector.InspectCommand for them.
+	CommandEffects uint32
 }
 
 func (f *Findings) addCommandWords(text string) {
-	for _, word := range statement.AppendWords(nil, text) {
+	for _, word := range statement.AppendNameTokens(statement.AppendWords(nil, text), text) {
 		f.CommandWords[word] = true
 	}
 }
@@ -51,6 +55,8 @@ func (f *Findings) addCommandWords(text string) {
 type Collector struct {
 	// IsStricter reports whether an earlier value of the setting name takes precedence over a later one.
 	IsStricter func(name, earlier, later string) bool
+	// InspectCommand returns a bit set for a text that quotes a utility statement.
+	InspectCommand func(text []byte) uint32
 
 	markCount uint64
 	// options is nil outside a trace, and scanner outside a traced record.
@@ -69,7 +75,7 @@ func (c *Collector) getFindings() *Findings {
 	if len(c.pending) == 0 || c.pending[len(c.pending)-1].MarkCount != c.markCount {
 		c.pending = append(c.pending, &Findings{
 			MarkCount: c.markCount, Assignments: map[string]string{}, AssignedNames: map[string]bool{},
-			ObjectOIDs: map[uint32]bool{}, CommandWords: map[statement.TokenHash]bool{},
+			ObjectOIDs: map[uint32]bool{}, UnexpandedOIDs: map[uint32]bool{}, CommandWords: map[statement.TokenHash]bool{},
 		})
 	}
 	return c.pending[len(c.pending)-1]
@@ -82,7 +88,7 @@ func (c *Collector) Consume(fragment serverlog.Fragment) {
 		c.consumeReport(fragment.Code, string(fragment.Text))
 	case serverlog.KindQueryTree, serverlog.KindPlan:
 		if c.scanner = nil; c.options != nil {
-			c.scanner = &scanner{traceOptions: *c.options, isPlan: fragment.Kind == serverlog.KindPlan}
+			c.scanner = &scanner{traceOptions: c.options, inspectCommand: c.InspectCommand, isPlan: fragment.Kind == serverlog.KindPlan}
 		}
 	case serverlog.KindText:
 		if c.scanner != nil {
@@ -96,7 +102,11 @@ func (c *Collector) Consume(fragment serverlog.Fragment) {
 }
 
 // consumeReport reads what the store's functions write with RAISE LOG: a kind, a boolean and a text, separated by spaces.
+// They give it a SQLSTATE, which a text that a user's function logs does not have.
 func (c *Collector) consumeReport(code, report string) {
+	if code == pgerrcode.SuccessfulCompletion {
+		return
+	}
 	kind, report, _ := strings.Cut(report, " ")
 	flag, text, _ := strings.Cut(report, " ")
 	switch isSet := flag == "t"; kind {
@@ -119,6 +129,10 @@ func (c *Collector) addAssignment(name, value string, isReset bool) {
 	found := c.getFindings()
 	if found.AssignedNames[name] = true; !strings.Contains(name, ".") {
 		found.addCommandWords(name)
+		if isReset {
+			value = "default"
+		}
+		found.CommandEffects |= c.InspectCommand([]byte("set " + name + " to " + value))
 	}
 	if earlier, isAssigned := found.Assignments[name]; isReset {
 		found.ResetsIsolation = found.ResetsIsolation || statement.IsTransactionMode(name)

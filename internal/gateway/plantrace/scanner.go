@@ -2,6 +2,7 @@ package plantrace
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -11,8 +12,15 @@ import (
 	"slipstream/internal/pgwire"
 )
 
-// maxPlanTokenSize is longer than every token that scanner looks for.
-const maxPlanTokenSize = 64
+const (
+	// maxPlanTokenSize is longer than every token that scanner looks for.
+	maxPlanTokenSize = 64
+	// contextOverlap is how much of a context is inspected again with its next piece.
+	contextOverlap = 1 << 10
+)
+
+// recordFieldPattern matches a transaction column of a PL/pgSQL record, which a tree shows only as a parameter.
+var recordFieldPattern = regexp.MustCompile(`(?i)\.\s*"?[xc]m(in|ax)\W`)
 
 var (
 	errTransactionColumn = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
@@ -37,12 +45,19 @@ type traceOptions struct {
 	primaryHasLargeObjects bool
 	// hasPlans is set if a plan follows each query tree that runs. Only the plan omits the unused columns of a view.
 	hasPlans bool
+	// hasCursor is set from the first tree of a DECLARE. PostgreSQL prints it before it expands views and policies.
+	hasCursor bool
 }
 
 // scanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in one record with a query tree or a plan, without keeping the text.
 // The record ends with its context, which quotes the running commands.
 type scanner struct {
-	traceOptions
+	*traceOptions
+	inspectCommand func(context []byte) uint32
+	// context holds the latest text after the tree, if isUtility or hasIDParameter is set. The latter stands for the types xid and cid.
+	context                               []byte
+	isAfterTree, isCursor, hasIDParameter bool
+
 	isPlan       bool
 	token, field []byte
 	relationOID  uint32
@@ -54,7 +69,7 @@ type scanner struct {
 	// previousToken is in lower case, and only set in a utility statement.
 	previousToken []byte
 	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
-	selectsTransactionColumn, evaluatesTransactionColumn bool
+	selectsTransactionColumn, evaluatesTransactionColumn, hasUserRelation bool
 }
 
 // scan adds what the next piece of the record shows to found.
@@ -62,19 +77,32 @@ func (p *scanner) scan(piece []byte, found *Findings) {
 	for _, character := range piece {
 		if character == ' ' || character == '\n' || character == '\t' {
 			p.finishToken(found)
-			if p.selectsTransactionColumn && (p.isPlan && p.evaluatesTransactionColumn || !p.isPlan && !p.hasPlans) {
+			maySelect := p.selectsTransactionColumn || p.isPlan && p.hasCursor && p.hasUserRelation // A plan does not mark a policy's columns.
+			if maySelect && (p.isPlan && p.evaluatesTransactionColumn || !p.isPlan && !p.hasPlans) {
 				found.Failure = errTransactionColumn
 			}
 		} else if len(p.token) < maxPlanTokenSize {
 			p.token = append(p.token, character)
 		}
-		p.policies.trackDepth(character)
+		if p.isAfterTree {
+			p.context = append(p.context, character)
+		} else if p.policies.trackDepth(character); character == '}' && p.policies.depth == 0 {
+			p.isAfterTree = p.isUtility || p.hasIDParameter
+		}
 	}
+	if p.hasIDParameter && recordFieldPattern.Match(p.context) {
+		found.Failure = errTransactionColumn
+	}
+	if p.isUtility && len(p.context) > 0 {
+		found.CommandEffects |= p.inspectCommand(p.context)
+	}
+	p.context = p.context[max(0, len(p.context)-contextOverlap):]
 }
 
 func (p *scanner) finishToken(found *Findings) {
 	// A member is an attribute number plus 7.
 	const cmaxMember, xminMember = 2, 5
+	const xidOID, cidOID = 28, 29
 	const largeObjectOID, largeObjectMetadataOID, authIDOID, superuserOID = 2613, 2995, 1260, 10
 	token := p.token
 	p.token = p.token[:0]
@@ -94,6 +122,9 @@ func (p *scanner) finishToken(found *Findings) {
 		p.addObject(found, p.relationOID, true)
 	case string(p.field) == ":utilityStmt":
 		p.isUtility = p.isUtility || token[0] != '<' && !p.isPlan
+		if bytes.HasPrefix(token, []byte("{DECLARECURSOR")) {
+			p.isCursor, p.hasCursor = true, true
+		}
 	case p.isUtility:
 		lowered := bytes.ToLower(token)
 		found.addCommandWords(string(lowered))
@@ -116,9 +147,14 @@ func (p *scanner) finishToken(found *Findings) {
 	switch string(p.field) {
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
 		p.addObject(found, parseNumber(), true)
+	case ":paramtype":
+		p.hasIDParameter = p.hasIDParameter || parseNumber() == xidOID || parseNumber() == cidOID
 	case ":relid":
 		p.relationOID = parseNumber()
-		p.addObject(found, p.relationOID, false)
+		p.hasUserRelation = p.hasUserRelation || p.relationOID >= change.FirstUserOID
+		if p.addObject(found, p.relationOID, false); p.isCursor && !p.hasPlans {
+			found.UnexpandedOIDs[p.relationOID] = true
+		}
 		if p.primaryHasLargeObjects && (p.relationOID == largeObjectOID || p.relationOID == largeObjectMetadataOID) {
 			found.Failure = errLargeObjects
 		}
