@@ -32,4 +32,4 @@ function, a function's requirement in the extended protocol, its error on a stal
 operator's default, and a repeated `PREPARE`. The first six pass with `set_config` in its place; the last was not converted.
 A cursor over such a function now states its requirement at the `FETCH`, which is too late to choose the snapshot, unless it is `WITH HOLD`.
 
-**Limits.** A misspelled name in a function's `SET` command has no effect. The `SET` clause of an extension's function is missed if only a parallel worker calls it.
+**Limits.** The store cannot list placeholders, so a misspelled name is found in the source or the trace instead. The `SET` clause of an extension's function is missed if only a parallel worker calls it.

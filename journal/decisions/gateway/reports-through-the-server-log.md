@@ -22,7 +22,7 @@ level to `postgres.log`. `debug_print_rewritten` is on at login and off by a ses
 
 - *The log has no order relative to the responses.* In a pipeline the backend is ahead, so the second statement's record failed the first.
   A mark before each pipelined query would have slowed every batch. Only statements that may report get one, and a refusal whose error has
-  already arrived is left to that error. If a large result lies in between, the error comes early; it is never late.
+  already arrived is left to that error. That left the error early if a large result lay in between: see [the later gaps](../../bugs/gateway/gaps-of-the-trace.md).
 - That shortcut first looked only at the records up to the next mark. A later statement's uncaught refusal then stood for a caught one, and
   the fallback row went out. The test showed it on 18 only: on 15 the snapshot check flushes in between.
 - *Scanning under the log's mutex* would make every session wait for one backend's 60 MB tree. The mutex covers only the copy into a
@@ -48,7 +48,6 @@ definitions have changed, or if the session has planned something that a trace c
 
 **Limits.**
 
-- While the replica's process is stopped, a traced statement that keeps running fills memory.
+- While the replica's process is stopped, a traced statement that keeps running fills memory: 29 MB/s for a loop of point queries. `RLIMIT_FSIZE` bounds
+  the offset, not the memory, and would apply to the store's data files too.
 - Lines of the last 50 ms before the replica is killed, and those of the store's shutdown after it, do not reach `postgres.log`.
-- A `DO` block that itself lowers `client_min_messages` to `log`, under a lossy encoding, can still catch the conversion error of a tree's copy.
-  A function that does so is refused.

@@ -18,5 +18,5 @@ extension's types, collations and text search objects.
 - An inlined SQL function has no tree of its own, so it counts as every denied function that it names.
 
 **Limits.** The primary does not describe the collations that `initdb` imported. A quoted locale name after `COLLATE` in a function counts as
-missing if the store lacks it; one in a `DO` block or in computed SQL does not. A superuser's denied `SET ROLE`, and a superuser's parameter
-with a dot in its name, can still be caught. So can the lookup of an absent extension's type, until a relay has been upgraded.
+missing if the store lacks it; one in a `DO` block or in computed SQL [does not](../../bugs/gateway/gaps-of-the-trace.md).
+The lookup of an absent extension's type can be caught until a relay has been upgraded.

@@ -1,0 +1,37 @@
+# What the trace and the list of unavailable objects missed
+
+An independent test ran each refused query through every wrapper (`DECLARE`, `COPY`, `PREPARE`, `OPEN`, `query_to_xml`, dynamic SQL, a parallel
+worker) and compared the result with the primary's, on 15 with pgoutput and on 18 with the WAL decoder.
+
+| Input | Result | Cause | Fix |
+|---|---|---|---|
+| `DECLARE` on a policy with `xmin`, or on a view of large objects or `pg_authid` | No rows instead of one, 0 instead of 1, a false `rolsuper` | `DECLARE` calls the rewriter directly, so only its unexpanded tree is printed. | Its plan is traced. Without a plan, a relation whose definitions can read such data is refused. |
+| `SELECT * INTO r FROM t; RETURN r.xmin` | 5230 instead of 2731 | A record keeps its row's header, and the tree has only a parameter. | A parameter of type `xid` or `cid` whose expression has such a field is refused. |
+| `COPY pg_authid TO STDOUT` | No refusal | `COPY` of a table has no tree. | The query that precedes it selects every column. |
+| `RAISE LOG '%', text` with a report's prefix | The trace ended, or the client got SQLSTATE `00000`. | Only the text identified a report. | A report has a SQLSTATE. |
+| A superuser's `LOAD`, `CHECKPOINT`, `COPY` to a file, denied `SET ROLE` or library parameter; `SHOW slipstream.*`; a handler in a computed `DO`; a computed `regtype` | The handler's fallback | They were not in the list. | `codePatterns` applies to sources and to traced commands alike, and every `DO` block is traced. |
+| A `DO` block that lowers or resets `client_min_messages` under a lossy encoding | The handler's fallback | Only functions were inspected. | The same. |
+| A misspelled `SET slipstream.x` in a function | Ignored | Placeholders cannot be listed. | The same. |
+| A refusal after a large result in a pipeline | 525 of 3,000 earlier rows | The record preceded the responses. | Findings wait while a statement without a handler, trace or assignment precedes another one. |
+
+No text broke or forged a record of another session, and no tree reached `postgres.log`, also after a crash of the store or of the replica.
+
+**Wrong guesses.**
+
+- The trace alone cannot find a function's `SET`: `DISCARD PLANS` keeps the cached plans of such commands. So a misspelled name in a
+  source counts whether or not its branch runs.
+- Refusing each `SET ROLE` of a superuser under a handler would break ordinary code. It counts only for a built-in role, or while some superuser cannot assume every role.
+
+**Not changed.**
+
+- *A missing locale in a `DO` block or computed SQL.* Its lookup fails before any tree exists, and the primary does not describe the collations
+  of `initdb`. Refusing every handler with dynamic SQL while one is missing would hit each replica that has fewer locales than its primary.
+  A physical standby on that machine also raises an error that the handler catches, and the test compares with such a server. The answers
+  differ only if the handler tells the two SQLSTATEs apart, or if the expression names the collation without using it.
+- *A failed login shows whether its role exists.* SCRAM sends the salt before the password is known to be wrong, and libpq rejects a second
+  exchange, so a role that has just been created needs the wait before the challenge. Waiting at every login, or at the first one of each address and role, would
+  add up to 1 s while the primary is down. The salt of an unknown role also differs between replicas. They share no secret but the password
+  verifiers, and a salt derived from one would allow offline guesses.
+- A client that itself calls `slipstream.end_trace()` ends its own trace.
+
+**Tests.** `traced_commands_test.go` and `TestHandlerCannotHideADeniedCommand`.
