@@ -42,7 +42,7 @@ func TestRolesFollowThePrimary(t *testing.T) {
 	p.run(`ALTER DATABASE postgres SET search_path = "a b", public; ALTER DATABASE postgres SET work_mem = '5MB'; ALTER ROLE alice SET work_mem = '6MB';
 		ALTER ROLE alice IN DATABASE postgres SET slipstream.max_staleness = '7s'; ALTER ROLE alice SET log_statement = 'all'`)
 	const settings = `SELECT concat_ws('|', current_setting('search_path'), current_setting('work_mem'),
-		current_setting('slipstream.max_staleness', true), current_setting('log_statement'))`
+		current_setting('slipstream_session.max_staleness', true), current_setting('log_statement'))`
 	for user, expected := range map[string]string{"alice": `"a b", public|6MB|7s|none`, "slipstream_store": `"$user", public|4MB|none`} {
 		if actual := pgtest.QueryValue[string](t, p.openStore(user), settings); actual != expected {
 			t.Errorf("settings of %s are %s, expected %s", user, actual, expected)
