@@ -29,8 +29,8 @@ type InexactRowError struct{ Table TableID }
 
 func (InexactRowError) Error() string {
 	return "the relay cannot deliver one of its values exactly: the source pgoutput changes the declarations of xml values, " +
-		"and neither source carries a PostGIS point with NaN coordinates; use --source wal or the type text for xml, " +
-		"and NULL or POINT EMPTY for such a point; for any other value, the log of a relay with the source wal has the reason"
+		"and neither source carries a PostGIS solid or a point with NaN coordinates; use --source wal or the type text for xml, " +
+		"a surface for a solid, and POINT EMPTY for such a point; for any other value, the log of a relay with the source wal has the reason"
 }
 
 // UnverifiedRowError is the result of applying a row for which the store may compute other generated values than the primary.

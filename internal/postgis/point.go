@@ -1,4 +1,4 @@
-// Package postgis recognizes the points that PostGIS cannot transfer. It sends POINT EMPTY as a point whose coordinates
+// Package postgis recognizes the points and solids that PostGIS cannot transfer. It sends POINT EMPTY as a point whose coordinates
 // are NaN, and receives every point whose first two coordinates are NaN as POINT EMPTY. Only their stored forms differ.
 package postgis
 

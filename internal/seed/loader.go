@@ -54,8 +54,8 @@ type tableLoad struct {
 	isChanged       atomic.Bool
 	// generatedSum is the result of formatHashSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
-	// mayHaveNaNPoint is set once a copied row can have a point for which scan.Reader.HasNaNPoint holds.
-	mayHaveNaNPoint atomic.Bool
+	// mayHaveNaNPoint and mayHaveSolid are set once a copied row can have a value for which scan.Reader's HasNaNPoint or HasSolid holds.
+	mayHaveNaNPoint, mayHaveSolid atomic.Bool
 	// valueRefusal is set by searchChangedValues.
 	valueRefusal atomic.Pointer[string]
 	// fieldSum is the total of the fieldHashers of those ranges.
@@ -434,7 +434,7 @@ func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, 
 	pipe := newBufferedPipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(append(observers, pointDetector{table, isBinary}, pipe)...))
+		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(append(observers, shapeDetector{table, isBinary}, pipe)...))
 		pipe.closeWrite(err)
 		readResult <- err
 	}()

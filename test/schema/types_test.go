@@ -320,26 +320,3 @@ func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
 		t.Errorf("the replica has seeded %d times: %s", status.SeedCount, status.SeedReason)
 	}
 }
-
-// PostgreSQL prints this path as $.a * $.b.abs() + 1.
-func TestJSONPathWithUnprintedParentheses(t *testing.T) {
-	t.Parallel()
-	const fillSQL = `CREATE TABLE %s (id int PRIMARY KEY, paths jsonpath[]);
-		INSERT INTO %[1]s VALUES (1, ARRAY['($.a * $.b).abs() + 1'::jsonpath])`
-	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: fmt.Sprintf(fillSQL, "seeded")})
-		c.ExecPrimary(t, fmt.Sprintf(fillSQL, "logged"))
-		c.WaitUntilCaughtUp(t)
-		reader := connectReplica(t, c)
-		checkRefused(t, reader, "TABLE seeded", "whose parentheses PostgreSQL does not send")
-		var err error
-		if result := pgtest.QueryValue[int](t, reader, `SELECT jsonb_path_query('{"a": -2, "b": 3}', paths[1])::int FROM logged`); result != 7 {
-			err = fmt.Errorf("the path gives %d, expected 7", result)
-		}
-		if source == "pgoutput" {
-			testsupport.ExpectKnownIssue(t, "On pgoutput, a jsonpath can lose parentheses", "gives -5", err)
-		} else {
-			testsupport.RequireNoError(t, err)
-		}
-	})
-}

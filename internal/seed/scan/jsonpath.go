@@ -2,7 +2,7 @@ package scan
 
 import "context"
 
-// regroupedPathConditionSQL is nanPointConditionSQL for a jsonpath whose text means another path.
+// regroupedPathConditionSQL is shapeConditionSQL for a jsonpath whose text means another path.
 const regroupedPathConditionSQL = columnPartsSQL + `
 SELECT string_agg(format('EXISTS (SELECT FROM (SELECT CAST(%s AS jsonpath) OFFSET 0) nested(path)
         WHERE NOT record_image_eq(ROW(path), ROW(jsonpath_in(jsonpath_out(path)))))', expression), ' OR ')

@@ -62,6 +62,8 @@ type decoder struct {
 	// rowLSN and rowXID belong to the latest row or truncation of a chunk.
 	rowLSN change.Position
 	rowXID uint32
+	// pathLSN is that of the latest row with an ambiguous jsonpath.
+	pathLSN change.Position
 	// rollbackLSN is that of the latest abort of a subtransaction.
 	rollbackLSN change.Position
 	// impacts is stream.impacts for the transaction between Begin and Commit.
@@ -335,7 +337,7 @@ func (d *decoder) addUserRow(table *relation, sub uint32) (err error) {
 			d.row.Layout = change.InexactLayout
 		}
 	}
-	if err := d.checkPoints(table, sub); err != nil {
+	if err := d.checkAmbiguousValues(table, sub); err != nil {
 		return err
 	}
 	return d.assembler.AddChange(d.top, sub, &d.row)

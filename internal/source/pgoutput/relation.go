@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
 )
@@ -26,9 +28,10 @@ type relation struct {
 	layout      change.Layout
 	columnCount int
 	role        relationRole
-	// userTypes are the OIDs of the column types that are not built in, and userTypeColumns the indexes of those columns.
-	userTypes       []uint32
-	userTypeColumns []int
+	// userTypes are the OIDs of the column types that are not built in.
+	userTypes []uint32
+	// ambiguousColumns are the indexes of the columns that can hold a PostGIS value or a jsonpath.
+	ambiguousColumns []int
 	// xmlColumns are the indexes of the columns whose values pgoutput changes.
 	xmlColumns []int
 	// payloadColumn is the index of the heartbeat's nonce or of the schema change's definition.
@@ -64,8 +67,8 @@ func (c *cursor) readRelation(xmlTypes xmlTypeSet) (*relation, error) {
 		c.readByte() // flags
 		names[index], typeOIDs[index] = c.readString(), c.readUint32()
 		c.readUint32() // type modifier
-		if typeOIDs[index] >= change.FirstUserOID {
-			r.userTypeColumns = append(r.userTypeColumns, index)
+		if oid := typeOIDs[index]; oid >= change.FirstUserOID || oid == pgtype.JSONPathOID || oid == pgtype.JSONPathArrayOID {
+			r.ambiguousColumns = append(r.ambiguousColumns, index)
 		}
 		if xmlTypes[typeOIDs[index]] {
 			r.xmlColumns = append(r.xmlColumns, index)

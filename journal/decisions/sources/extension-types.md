@@ -57,7 +57,7 @@ So publishing them is safe only if no relay ever uses pgoutput. A publication th
 
 - **`isn`:** its hyphens come from tables of ranges that change with each release, so the decoder writes 13 digits. A batch merges keys by their bytes, so it now ends at a change of log. `verify` normalizes both forms.
 - **`jsonpath`:** PostgreSQL prints `($.a * $.b).abs() + 1` without its parentheses, which is another path. The decoder keeps them. A copy parses each path's text on its source, and refuses the table on a difference.
-  pgoutput gives only the text, in which an ordinary `@.a > 1 && @.b == @.c` is as ambiguous, so that case is open. `verify` can report a false difference for such a row that is written during its run.
+  pgoutput gives only the text: see [values that are sent alike](../../bugs/sources/values-sent-alike.md). `verify` can report a false difference for such a row that is written during its run.
 
 ## Wrong guesses
 
@@ -66,4 +66,4 @@ So publishing them is safe only if no relay ever uses pgoutput. A publication th
 
 **Tests.** `TestPostGISValuesEqualPgoutput`, `TestPostGISRastersEqualPgoutput` and `TestPgvectorValuesEqualPgoutput` compare bytes with pgoutput's. `TestRandomJSONPathsAreReadBackExactly` parses 3,000 random paths back.
 The tests named `...TypesStayOnTheWALDecoder` add each type beside a reader and a writer. A rolling upgrade from bbbd2b3, a store of PostgreSQL 18 beside a primary of 15, and a store without PostGIS were each run once by a script.
-Not tested on real data: version 1 of PostGIS's format, a solid, and a store with a newer PostGIS.
+Not tested on real data: version 1 of PostGIS's format, and a store with a newer PostGIS.

@@ -2,6 +2,7 @@ package datum
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"strconv"
 )
@@ -100,6 +101,21 @@ func convertJSONPath(output, payload []byte) ([]byte, error) {
 		return nil, newFormatError("jsonpath", payload)
 	}
 	return writer.output, nil
+}
+
+// FindJSONPaths yields the exact text of each uncompressed jsonpath in the heap tuples in stored, at any depth.
+// Other bytes can resemble a short path.
+func FindJSONPaths(stored []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for offset := range stored {
+			if peekCount(stored[offset:])&^jsonpathIsLax != jsonpathVersion {
+				continue
+			}
+			if sent, err := convertJSONPath(nil, stored[offset:]); err == nil && !yield(string(sent[1:])) {
+				return
+			}
+		}
+	}
 }
 
 func (w *pathWriter) writeText(text string) { w.output = append(w.output, text...) }

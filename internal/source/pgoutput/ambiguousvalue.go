@@ -39,41 +39,65 @@ type copyRequest struct {
 	xid   uint32
 }
 
-// checkPoints handles the PostGIS points in d.row.New that pgoutput sends alike, whether they are empty or have NaN coordinates.
-// A store takes both for empty. So the row is inexact if its WAL record has such coordinates, and its table is copied if the record does not tell.
-func (d *decoder) checkPoints(table *relation, sub uint32) (err error) {
+// ambiguousValues describes the values of a row that pgoutput sends like other ones.
+type ambiguousValues struct {
+	// singlePointCount and nestedPointCount count the values with a PostGIS point that is empty or has NaN coordinates.
+	singlePointCount, nestedPointCount int
+	hasPossibleSolid                   bool
+	paths                              []string
+}
+
+func (a *ambiguousValues) addValue(value change.Value) {
+	switch {
+	case !postgis.HasAmbiguousPoint(value):
+	case postgis.IsSinglePoint(value.Data()):
+		a.singlePointCount++
+	default:
+		a.nestedPointCount++
+	}
+	a.hasPossibleSolid = a.hasPossibleSolid || postgis.HasPossibleSolid(value)
+	a.paths = appendAmbiguousPaths(a.paths, value)
+}
+
+// checkAmbiguousValues handles the values in d.row.New that a store can receive as other ones: a PostGIS point with NaN coordinates,
+// a solid, and a jsonpath that has lost parentheses. The row is inexact if its WAL record has such a point. Unless the record shows
+// that every value is exact, the table is copied, and the copy examines its values on the primary.
+func (d *decoder) checkAmbiguousValues(table *relation, sub uint32) (err error) {
 	request := copyRequest{table.id, sub}
-	if len(table.userTypes) == 0 || !postgis.HasAmbiguousPoint(d.row.New) || d.copyRequests[request] {
+	if len(table.ambiguousColumns) == 0 || d.row.Op == change.OpDelete || d.copyRequests[request] {
 		return nil
 	}
 	if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
 		return err
 	}
-	var singleCount, nestedCount int
-	for _, index := range table.userTypeColumns {
-		switch value := d.values[index]; {
-		case !postgis.HasAmbiguousPoint(value):
-		case postgis.IsSinglePoint(value.Data()):
-			singleCount++
-		default:
-			nestedCount++
-		}
+	var found ambiguousValues
+	for _, index := range table.ambiguousColumns {
+		found.addValue(d.values[index])
 	}
-	if singleCount+nestedCount == 0 {
+	pointCount := found.singlePointCount + found.nestedPointCount
+	if pointCount == 0 && !found.hasPossibleSolid && len(found.paths) == 0 {
 		return nil
 	}
 	stored, err := d.checker.readStoredRows(d.messageLSN)
-	isEachSingleEmpty := postgis.CountStoredEmptyPoints(stored) >= singleCount
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case postgis.HasStoredNaNPoint(stored, nestedCount > 0):
-		d.row.Layout = change.InexactLayout
-	case stored == nil || !isEachSingleEmpty || nestedCount > 0 && len(d.row.New) > maxUncompressedRowBytes:
-		d.copyRequests[request] = true
-		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: description.EncodeCopyRequest(table.id)})
 	}
-	return nil
+	if pointCount > 0 && postgis.HasStoredNaNPoint(stored, found.nestedPointCount > 0) {
+		d.row.Layout = change.InexactLayout
+		return nil
+	}
+	isUncompressed := len(d.row.New) <= maxUncompressedRowBytes
+	isExact := stored != nil && postgis.CountStoredEmptyPoints(stored) >= found.singlePointCount &&
+		(found.nestedPointCount == 0 || isUncompressed) && (!found.hasPossibleSolid || isUncompressed && !postgis.HasStoredSolid(stored))
+	if len(found.paths) > 0 {
+		// In a record of several rows, a stored path can be that of another row.
+		isExact, d.pathLSN = isExact && d.pathLSN != d.messageLSN && hasStoredPaths(stored, found.paths), d.messageLSN
+	}
+	if isExact {
+		return nil
+	}
+	d.copyRequests[request] = true
+	return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: description.EncodeCopyRequest(table.id)})
 }
 
 // readStoredRows implements primaryInspector.

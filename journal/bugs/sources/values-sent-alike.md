@@ -1,0 +1,33 @@
+# A solid and a regrouped jsonpath were sent like other values
+
+**Problem.** A send function can map two stored values to the same bytes, and the store then answers for the other one.
+
+| Value | Wrong answer | Paths |
+|---|---|---|
+| `'BOX3D(0 0 0,2 2 2)'::box3d::geometry`, a solid | `ST_3DIntersects` with an inner point was false | Seeds, copies, added defaults, pgoutput. The WAL decoder refused the row, but the next `resync` stored the surface. |
+| `($.a * $.b).abs() + 1` | -5 for 7 | pgoutput |
+
+A comparison of stored bytes for 106 values, after the log and again after a copy, found the solid. `verify` did not, because it compares what is sent.
+Solids had been taken to need SFCGAL. The cast from `box3d` makes one, and `ST_ForceCollection` and `ST_ForceSFS` keep its flag on a geometry collection.
+
+**Fix.** Both follow the rule for `NaN` points. A copy examines the primary's values and refuses the table. pgoutput reads the WAL record of a row with an ambiguous value,
+and requests a copy unless the record shows that the value is exact.
+
+## Which jsonpath texts are ambiguous
+
+The first analysis was that `@.a > 1 && @.b == @.c` could be `... && (@.b == @).c`, so that nearly every filter would need a copy. The grammar excludes that: a parenthesized
+predicate with a step is an expression, and `&&`, `!` and a filter take only predicates. Where an expression is allowed, PostgreSQL either parenthesizes a predicate or prints text that does not parse.
+That leaves an arithmetic operator, other than the root, whose last operand has a step. `TestEveryRegroupedPathIsAmbiguous` checks the pattern against the server for 6,930 combinations, on 14, 15 and 18.
+
+## Options
+
+- **Refuse each ambiguous text,** or **always copy:** `$ ? (@.price * @.count > 100)` would make its table unreadable, or have it copied at each update of its row.
+- **Query the row on the primary:** it can have changed since, and a replica would serve the wrong path in between.
+- **Read the WAL record (chosen).** The decoder's printer must find each sent text among the stored paths. A compressed value is not found, which causes a copy. In a record of `COPY`,
+  another row's path could stand in for a compressed one, so a second ambiguous row of one record causes a copy too.
+
+## Not solved
+
+- Neither these values nor `NaN` points can be copied exactly. That needs stored bytes of variable length in seeds, the log and apply, which is the option "raw datums" of [extension types](../../decisions/sources/extension-types.md).
+- A copy looks for the flag only in values with a polyhedral surface, TIN or geometry collection with Z. `ST_PatchN` leaves it on a polygon too, where `ST_3DIntersects` gave the same result without it.
+- A store that an earlier release has filled keeps such a value until `resync`.
