@@ -53,7 +53,7 @@ END $$;
 
 -- probe_relations without the changes that alter no description, such as those of TRUNCATE, VACUUM and ANALYZE.
 -- So only its content counts for a pg_class row with a new file, unless that is a refreshed materialized view.
--- It hashes pg_attribute and pg_index only if pg_class is unchanged, so the first such change after DDL still counts.
+-- It hashes the relations' parts only if pg_class is unchanged, so the first such change after DDL still counts.
 CREATE OR REPLACE FUNCTION slipstream.probe_relation_rows() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     previous jsonb := nullif(current_setting('slipstream.relation_rows', true), '');
@@ -74,7 +74,9 @@ BEGIN
     INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't';
     IF NOT has_new_version AND previous -> 'classHash' = to_jsonb(class_hash) THEN
         SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (
-            SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid OFFSET 0) part
+            SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid
+            UNION ALL SELECT ctid, xmin FROM pg_constraint WHERE conrelid = c.oid
+            UNION ALL SELECT ctid, xmin FROM pg_trigger WHERE relhastriggers AND tgrelid = c.oid OFFSET 0) part
         WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't' AND part.xmin <> '1';
         IF previous -> 'partsHash' = to_jsonb(parts_hash) THEN
             version := previous ->> 'version';
