@@ -103,7 +103,8 @@ END $$;
 
 -- Delays a command during PauseCommands (poll.go). A transaction without an ID has locked no row, and no table exclusively. A session with
 -- temporary objects can run DDL in an application's requests, and a short statement_timeout must not expire here.
-CREATE OR REPLACE FUNCTION slipstream.await_audit() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
+CREATE OR REPLACE FUNCTION slipstream.await_audit() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' SET exit_on_error = off AS $$
 BEGIN
     IF pg_current_xact_id_if_assigned() IS NULL AND pg_my_temp_schema() = 0
         AND current_setting('statement_timeout')::interval NOT BETWEEN '1 ms' AND '10 s'
