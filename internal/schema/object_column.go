@@ -48,7 +48,7 @@ func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTol
 		if columnType, err = r.formatType(ctx, &column.ColumnDefinition); err != nil || !isTolerant {
 			return err
 		}
-		return r.exec(ctx, "SELECT NULL::%s", columnType)
+		return r.exec(ctx, "SELECT NULL::%s LIMIT 0", columnType) // A domain can reject NULL.
 	})
 	return choose(isOK, columnType, "text"), err
 }

@@ -60,6 +60,11 @@ func TestDomainConstraintsFailAsOnThePrimary(t *testing.T) {
 				"LEFT JOIN (SELECT 1::share) s ON n = 1; ALTER TABLE joined ADD PRIMARY KEY (n)",
 			"DELETE FROM item; ALTER TABLE item DROP line; ALTER DOMAIN label SET NOT NULL; ALTER TABLE item ADD line line_item;" +
 				fmt.Sprintf(insertSQL, 30),
+			`CREATE TABLE altered (id int PRIMARY KEY, amount int); INSERT INTO altered VALUES (1, 1);
+				CREATE VIEW listed AS SELECT id FROM altered; CREATE TYPE parcel AS (id int)`,
+			`ALTER TABLE altered ALTER amount TYPE quantity, ADD label tag DEFAULT 'a', ADD twice portion GENERATED ALWAYS AS (id * 2) STORED;
+				CREATE OR REPLACE VIEW listed AS SELECT id, label FROM altered;
+				ALTER TYPE parcel ADD ATTRIBUTE amount quantity; ALTER TABLE altered ADD parcel parcel DEFAULT '(1,2)'`,
 			"ALTER DOMAIN quantity DROP NOT NULL; DROP DOMAIN token CASCADE",
 		} {
 			c.ExecPrimary(t, migration)

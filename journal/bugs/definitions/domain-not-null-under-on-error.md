@@ -20,3 +20,6 @@ alternating with 4.3, 4.2 and 4.3 s of the previous release, on three CPUs of a 
 
 **Tests.** `TestDomainConstraintsFailAsOnThePrimary`, `TestNotNullCheckOfEarlierReleaseBecomesTheConstraint`.
 `TestDomainConstraintsHoldForReadersOnly` writes its rows as text, so its stored NULLs moved to the first test.
+
+**A regression.** An independent tester (a model) found that `ADD COLUMN` or `ALTER COLUMN TYPE` with such a domain then refused the table.
+The store tests whether it has a type with `SELECT NULL::type`, which the real constraint rejects. That statement now has `LIMIT 0`.
