@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,6 +29,14 @@ const (
 	// storeWALSegmentMebibytes is small enough for the checkpoints, which start at the end of a segment.
 	storeWALSegmentMebibytes = 64
 )
+
+// locationSettings select the store's socket and files. An included file could override any parameter.
+var locationSettings = []string{
+	"port", "unix_socket_directories", "data_directory", "config_file", "hba_file", "ident_file", "include", "include_if_exists", "include_dir",
+}
+
+// settingNamePattern excludes the syntax of postgresql.conf, in which a name has no quotes.
+var settingNamePattern = regexp.MustCompile(`^[\w.$[:^ascii:]]+$`)
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
@@ -86,8 +96,10 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	}
 	for name, value := range config.StoreSettings {
 		name = strings.ToLower(name)
-		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {
+		if _, isRequired := required[name]; isRequired || slices.Contains(locationSettings, name) {
 			return nil, fmt.Errorf("the store setting %s cannot be changed: the replica depends on it", name)
+		} else if !settingNamePattern.MatchString(name) {
+			return nil, fmt.Errorf("the store setting %q is not the name of a parameter", name)
 		}
 		settings[statement.GetStoredName(name)] = value
 	}

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
@@ -159,8 +162,14 @@ func (s *supervisor) handleFailure(ctx context.Context, err error) {
 		s.logger.Error("seeding failed; retrying", "error", err)
 		s.withdraw(admin.ReplicaFailed, err.Error())
 	case s.recordRejectedRow(err):
-	case errors.Is(err, errUnseeded), s.countPermanentFailure(err):
+	case errors.Is(err, errUnseeded):
 		s.requireSeed(err)
+	case s.countPermanentFailure(err):
+		if obstacle := s.probeLoginFailure(ctx, err); obstacle != nil {
+			s.keepStore(obstacle)
+		} else {
+			s.requireSeed(err)
+		}
 	default:
 		if errors.Is(err, watchdog.ErrStalled) && s.isStoreRunning() {
 			s.recoveryTimeout = stalledRecoveryTimeout
@@ -192,6 +201,14 @@ func (s *supervisor) countPermanentFailure(err error) bool {
 	}
 	s.setUpFailureCount++
 	return s.setUpFailureCount >= maxSetUpAttempts
+}
+
+// probeLoginFailure returns an error if err is that of a login, and an empty store accepts none either. A seed cannot resolve it then.
+func (n *node) probeLoginFailure(ctx context.Context, err error) error {
+	if _, isLogin := errors.AsType[*pgconn.ConnectError](err); !isLogin {
+		return nil
+	}
+	return n.probeEmptyStore(ctx)
 }
 
 func (n *node) isDiskFull() bool {
@@ -298,7 +315,14 @@ func (n *node) probeEmptyStore(ctx context.Context) error {
 		return err
 	}
 	defer probe.Close()
-	return n.startEmptyStore(ctx, probe)
+	if err := n.startEmptyStore(ctx, probe); err != nil {
+		return err
+	}
+	if err := store.UseDatabase(ctx, probe, "postgres", func(*pgx.Conn) error { return nil }); err != nil {
+		// The text hides the SQLSTATE, which is no evidence against the replica's own store.
+		return fmt.Errorf("an empty store refuses logins too, so check --store-setting: %s", err.Error())
+	}
+	return nil
 }
 
 // startEmptyStore initializes and starts a server. If that fails twice, the settings or the installation are at fault.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,11 @@ var replicaIndexPattern = regexp.MustCompile(`(?is)^\s*CREATE\s+INDEX\s+(?:CONCU
 
 // Validate checks the options without a database.
 func (o Options) Validate() error {
+	for _, pattern := range slices.Concat(o.IncludeTables, o.ExcludeTables) {
+		if strings.HasPrefix(pattern, "\ufeff") {
+			return fmt.Errorf("table pattern %+q starts with a byte order mark", pattern)
+		}
+	}
 	_, err := parseReplicaIndexes(o.ReplicaIndexes)
 	return err
 }
@@ -152,9 +158,16 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 	var body, userFunction string
 	failure, err := s.attemptAndRollBack(ctx, func() error {
 		if err := s.exec(ctx, `CREATE TABLE slipstream.index_trial (LIKE %s);
-			ALTER TABLE slipstream.index_trial OWNER TO %s; SET LOCAL search_path = pg_catalog, public, pg_temp;
-			CREATE INDEX index_trial_index ON slipstream.index_trial %s
-			; SET LOCAL search_path = pg_catalog, pg_temp`, tableName, superusersRole, index.body); err != nil {
+			ALTER TABLE slipstream.index_trial OWNER TO %s; SET LOCAL search_path = pg_catalog, public, pg_temp`,
+			tableName, superusersRole); err != nil {
+			return err
+		}
+		// The extended protocol rejects a second statement in the body.
+		statement := "CREATE INDEX index_trial_index ON slipstream.index_trial " + index.body
+		if _, err := s.conn.PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Close(); err != nil {
+			return err
+		}
+		if err := s.exec(ctx, "SET LOCAL search_path = pg_catalog, pg_temp"); err != nil {
 			return err
 		}
 		return s.conn.QueryRow(ctx, `

@@ -82,6 +82,29 @@ func TestReplicaIndexes(t *testing.T) {
 	p.waitForIndexes("n_pkey", "p1_pkey", "p2_pkey", "search", "t_pkey")
 }
 
+func TestReplicaIndexRunsNoSecondStatement(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY, a text); INSERT INTO t VALUES (1, 'a')")
+	p.must(createReplicaIndexes(t.Context(), p.store, Options{ReplicaIndexes: []string{
+		"CREATE INDEX first ON t (a); COMMIT; DELETE FROM public.t", "CREATE INDEX quoted ON t (a) WHERE a <> ';' -- comment",
+	}}))
+	p.checkSameResult("SELECT count(*)::text FROM t")
+	p.waitForIndexes("quoted", "t_pkey")
+}
+
+func TestPatternsWithUnusualBytes(t *testing.T) {
+	t.Parallel()
+	if (Options{IncludeTables: []string{"\ufeffinvoice"}}).Validate() == nil {
+		t.Error("a pattern with a byte order mark was accepted, which would empty every table")
+	}
+	// The names of a database in SQL_ASCII have any bytes.
+	for name, expected := range map[string]bool{"caf\xe9_log": false, "caf\xe8_log": true} {
+		if actual := (Options{ExcludeTables: []string{"caf\xe9*"}}).selects([][]byte{[]byte("public")}, [][]byte{[]byte(name)}); actual != expected {
+			t.Errorf("the selection of table %q is %t, expected %t", name, actual, expected)
+		}
+	}
+}
+
 func TestReplicaIndexMustBePlain(t *testing.T) {
 	t.Parallel()
 	for _, statement := range []string{"CREATE UNIQUE INDEX i ON t (a)", "DROP TABLE t", "CREATE INDEX i ON t"} {

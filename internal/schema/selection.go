@@ -6,12 +6,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/sqltext"
 )
 
 // ApplyOptions adapts a seeded store to options that may have changed, and lets the replica's own
@@ -71,13 +73,15 @@ func matchName(pattern, name string) bool {
 	if strings.HasPrefix(identifier, `"`) {
 		return matchWildcards(strings.Trim(identifier, `"`), name)
 	}
-	return matchWildcards(pattern, name) || matchWildcards(identifier, name) || matchWildcards(strings.ToLower(identifier), name)
+	return matchWildcards(pattern, name) || matchWildcards(identifier, name) ||
+		utf8.ValidString(identifier) && matchWildcards(strings.ToLower(identifier), name)
 }
 
 func matchWildcards(pattern, text string) bool {
 	if !strings.Contains(pattern, "*") {
 		return pattern == text
 	}
+	pattern, text = sqltext.WidenBytes(pattern), sqltext.WidenBytes(text) // Neither need be UTF-8.
 	isMatch, _ := regexp.MatchString("(?s)^"+strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, ".*")+"$", text)
 	return isMatch
 }

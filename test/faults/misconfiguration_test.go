@@ -35,6 +35,16 @@ func TestMisconfigurationKeepsTheStore(t *testing.T) {
 			replica.StoreSettings = clustertest.GetSmallSettings(map[string]string{"min_wal_size": "80MB"})
 			return resetConfig
 		}},
+		{"store's login rules", "hba_file cannot be changed", func() func() error {
+			path := filepath.Join(replica.StoreDirectory(), "reject.conf")
+			testsupport.RequireNoError(t, os.WriteFile(path, []byte("local all all reject\n"), 0o644))
+			replica.StoreSettings = clustertest.GetSmallSettings(map[string]string{"hba_file": path})
+			return resetConfig
+		}},
+		{"library for each session", "an empty store refuses logins", func() func() error {
+			replica.StoreSettings = clustertest.GetSmallSettings(map[string]string{"local_preload_libraries": "lib/auto_explain"})
+			return resetConfig
+		}},
 		{"older programs", "correct --pg-bin", func() func() error {
 			path := filepath.Join(dataDirectory, "PG_VERSION")
 			version, err := os.ReadFile(path)

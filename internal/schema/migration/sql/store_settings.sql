@@ -78,10 +78,13 @@ CREATE OR REPLACE FUNCTION slipstream.pin_superuser_settings(own_settings jsonb)
 DECLARE
     database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
     superuser_oid oid := (SELECT oid FROM pg_authid WHERE rolname = session_user);
-    defaults jsonb := jsonb_build_object('client_encoding', getdatabaseencoding(), 'timezone_abbreviations', 'Default');
+    defaults jsonb := jsonb_build_object('client_encoding', getdatabaseencoding(), 'timezone_abbreviations', 'Default',
+        'timezone', 'UTC', 'default_text_search_config', 'pg_catalog.english');
 BEGIN
+    -- The replica's own values of these are for readers too. They would change the values that apply writes.
+    own_settings := own_settings - '{client_encoding,/* result settings */}'::text[];
     DELETE FROM pg_db_role_setting WHERE setdatabase = database_oid AND setrole = superuser_oid;
     INSERT INTO pg_db_role_setting SELECT database_oid, superuser_oid,
-        array_agg(name || '=' || coalesce(own_settings ->> lower(name), defaults ->> name, boot_val)) || 'session_replication_role=replica'::text
+        array_agg(name || '=' || coalesce(own_settings ->> lower(name), defaults ->> lower(name), boot_val)) || 'session_replication_role=replica'::text
     FROM pg_settings WHERE slipstream.is_followed_server_setting(name, context, category) AND (name NOT LIKE '%.%' OR name LIKE 'plpgsql.%');
 END $$;
