@@ -92,10 +92,14 @@ type generatedColumn struct {
 	Name string
 	libraryUse
 	Inputs []expressionInput
-	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from the types of Inputs. Nor may it have
-	// a mutable function, which PostgreSQL allows in a branch that a constant condition discards: the condition's names can be redefined.
+	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from those of Inputs and the column.
+	// Nor may it have a mutable function, which PostgreSQL allows in a branch that a constant condition discards:
+	// the condition's names can be redefined.
 	IsBuiltIn bool
 }
+
+// resultCastPattern matches the implicit cast of a whole expression to a domain or a binary-coercible type, which deparsing omits.
+const resultCastPattern = ` :resulttype \d+ :resulttypmod \S+ :resultcollid \d+ :(coercion|relabel)format 2 :location -?\d+\}$`
 
 const listGeneratedColumnsSQL = `
 SELECT attname::text, slipstream.list_libraries(adbin::text), slipstream.has_variable_zone(adbin::text) IS NOT NULL, pg_get_expr(adbin, adrelid),
@@ -105,7 +109,8 @@ SELECT attname::text, slipstream.list_libraries(adbin::text), slipstream.has_var
 		) || concat(' COLLATE ' || nullif(input.attcollation, 0)::regcollation)) ORDER BY input.attnum)
 		FROM pg_attribute input WHERE input.attrelid = adrelid AND strpos(adbin::text, format(' :varattno %s ', input.attnum)) > 0),
 	adbin::text !~ '\{ROWCOMPARE| :varattno -' AND NOT EXISTS (
-		SELECT FROM regexp_matches(adbin::text, ' :(?!vartype)\w*(?:funcid|opno|type|typeid|typid) (\d+)', 'gi') parts WHERE parts[1]::oid >= 16384)
+		SELECT FROM regexp_matches(regexp_replace(adbin::text, '` + resultCastPattern + `', ''),
+			' :(?!vartype)\w*(?:funcid|opno|type|typeid|typid) (\d+)', 'gi') parts WHERE parts[1]::oid >= 16384)
 	AND NOT EXISTS (SELECT FROM regexp_matches(adbin::text, ' :(?:op)?funcid (\d+)', 'g') parts
 		WHERE (SELECT provolatile <> 'i' AND proname NOT IN ('textanycat', 'anytextcat') FROM pg_proc WHERE oid = parts[1]::oid))
 FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -44,12 +45,13 @@ func (p *pair) checkConfirmedTables(expected ...string) {
 
 func TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries(t *testing.T) {
 	t.Parallel()
-	fixture := "CREATE EXTENSION fuzzystrmatch; CREATE TYPE state AS ENUM ('open');"
+	fixture := "CREATE EXTENSION fuzzystrmatch; CREATE EXTENSION citext; CREATE TYPE state AS ENUM ('open'); CREATE DOMAIN slug AS varchar(20);"
 	for name, column := range map[string]string{
 		"folded": "text GENERATED ALWAYS AS (lower(body))", "stemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('french', body))",
 		"ordered": "text GENERATED ALWAYS AS (least(body COLLATE \"de-x-icu\", 'm'))", "sine": "float8 GENERATED ALWAYS AS (sin(id))",
 		"utc": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "zoned": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'Asia/Tokyo')",
 		"plain":  "numeric(10, 2) GENERATED ALWAYS AS (CASE WHEN state = 'open' THEN id * 1.5 + length(body || 'x') END)",
+		"domain": "slug GENERATED ALWAYS AS (lower(body))", "relabeled": "citext GENERATED ALWAYS AS (lower(body))",
 		"custom": "int GENERATED ALWAYS AS (difference(body COLLATE \"C\", 'a'))",
 	} {
 		fixture += fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, body text, moment timestamptz, state state, result %s STORED);
@@ -70,14 +72,15 @@ func TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries(t *testing.T) {
 	p.checkConfirmedTables("zoned")
 	p.checkRefused("TABLE custom", `extension fuzzystrmatch, whose version is "1.`)
 	p.setOtherVersion("libc")
-	p.checkConfirmedTables("folded", "sine", "stemmed", "utc", "zoned") // Any function of text counts as a user of its collation.
+	// Any function of text counts as a user of its collation.
+	p.checkConfirmedTables("domain", "folded", "relabeled", "sine", "stemmed", "utc", "zoned")
 	p.run("DROP TABLE custom")
 	p.checkMatch()
 
 	// The rows that the store already has are compared when a difference is first seen.
 	p.replaceFrenchStemmer()
 	p.setOtherVersion("PostgreSQL")
-	p.checkConfirmedTables("folded", "ordered", "sine", "stemmed", "utc", "zoned")
+	p.checkConfirmedTables("domain", "folded", "ordered", "relabeled", "sine", "stemmed", "utc", "zoned")
 	if copied := p.copyTables(); !slices.Equal(copied, []string{"stemmed"}) {
 		t.Errorf("the copied tables are %v, expected stemmed", copied)
 	}
@@ -89,6 +92,22 @@ func TestGeneratedColumnIsTrustedOnlyUnderIdenticalLibraries(t *testing.T) {
 	p.must(p.replay())
 	if copied := p.copyTables(); !slices.Equal(copied, []string{"ordered"}) {
 		t.Errorf("after an update of the primary's ICU the copied tables are %v, expected ordered", copied)
+	}
+}
+
+// initdb imports no collation with a version on a host that has only the C locales.
+func TestVersionOfGlibcIsKnownWithoutLocales(t *testing.T) {
+	t.Parallel()
+	output, err := exec.CommandContext(t.Context(), "getconf", "GNU_LIBC_VERSION").Output()
+	if err != nil {
+		t.Skip("this host lacks glibc")
+	}
+	expected := strings.TrimSpace(strings.TrimPrefix(string(output), "glibc"))
+	p := startPair(t, "SELECT")
+	for _, conn := range []*pgx.Conn{p.primary, p.store} {
+		if actual := pgtest.QueryValue[string](t, conn, "SELECT slipstream.describe_libraries() ->> 'libc'"); actual != expected {
+			t.Errorf("the version of libc is %q, expected %q", actual, expected)
+		}
 	}
 }
 

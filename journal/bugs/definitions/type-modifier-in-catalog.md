@@ -38,3 +38,5 @@ A seed from a peer skips the check.
 
 **Still open.** The primary does not convert a value that `INSERT ... SELECT` takes from a column with the same modifier. So such a value can reach another table through the log, where apply converts it.
 That needs the catalog write first, and its source table is refused with that reason.
+Refusing the other tables with that modifier would not close it, because the source can be unlogged, excluded or dropped. Only comparing each applied value with its bytes would,
+at a cost for every table with a `varchar(n)`. `TestKnownIssueApplyConvertsValueThatViolatesItsModifier` shows it.
