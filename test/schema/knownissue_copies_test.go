@@ -13,7 +13,7 @@ import (
 func TestKnownNeedlessCopies(t *testing.T) {
 	t.Parallel()
 	const issue = "Copies that wait or repeat"
-	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, RefusesKeylessTables: true, Fixture: `
 		CREATE TABLE tag (name text PRIMARY KEY, label varchar(3) GENERATED ALWAYS AS (upper(name)) STORED); INSERT INTO tag VALUES ('abc');
 		CREATE TYPE pair AS (a int, b int); CREATE TABLE loaded (id int PRIMARY KEY, value pair);
 		CREATE TABLE signature (id int PRIMARY KEY, argument_types oidvector)`})
