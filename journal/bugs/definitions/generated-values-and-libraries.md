@@ -86,10 +86,12 @@ which deparsing omits, so the primary never runs it. The test for built-in types
 Set-up creates a collation with that name where `initdb` has imported none. Its cost is one more object in a dump of such a host, whose restore gives a warning, or an error without glibc.
 A collation in a subtransaction that rolls back would leave nothing, but a seed reads the versions in a read-only snapshot. `TestVersionOfGlibcIsKnownWithoutLocales` covers it.
 
-**Still open.** A physical standby has the stored values in each of these cases, so all are wrong answers. Each needs the values in the log, and a store that does not compute them.
+**Still open.** A physical standby has the stored values in each of these cases, so all are wrong answers. Values in the log, and a store that does not compute them, would close them all.
 
 - *A redefined UTC, and an update without a restart.* Two sessions write equal inputs and store different values. Confirmation evaluates the inputs in a third session, so it accepts one of the two wrongly.
   No view shows another session's `TimeZone` or libraries, and the row can be gone before its key is read. Only refusing every column with `'UTC'`, a zone or PostGIS is safe, and those are ordinary.
   The WAL has the values, and so has pgoutput from 18, but the log's format drops them. `TestKnownIssueWriterRedefinesUTC` shows the first case. The second needs a private installation's files.
 - *A stale read after a restart.* The rows that the new library computes precede the description of its version in the primary's WAL, and a replica publishes each commit.
-  Its freshness is that of the last heartbeat before the restart, and the description causes a copy. Withholding those commits would close it, but no record tells a replica where the primary has restarted. That was not attempted.
+  Its freshness is that of the last heartbeat before the restart, and the description causes a copy. This follows from the code, and was not reproduced.
+  The marks of uncaptured commits could close it. pgoutput already marks the first commit of each connection, but the audit that ends that mark does not wait for the versions.
+  The WAL source would have to mark the first commit after each start-up checkpoint. Neither was attempted.
