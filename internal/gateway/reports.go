@@ -148,18 +148,16 @@ func (s *session) checkReports(index int, responseType byte) {
 	}
 }
 
-// precedesReporter reports whether the next execution in requests needs no report, and another one precedes the next mark.
+// precedesReporter reports whether the next execution in requests needs no report, and a client's request follows it before the next mark.
 func precedesReporter(requests []request) bool {
 	hasExecution := false
-	for index := range requests {
-		if next := &requests[index]; next.isMark || next.needsReports && !hasExecution {
-			return false
-		} else if next.isClientExecution() {
-			if hasExecution {
-				return true
-			}
-			hasExecution = true
+	for _, next := range requests {
+		if hasExecution && next.isFromClient() {
+			return true
+		} else if next.isMark || next.needsReports {
+			break
 		}
+		hasExecution = hasExecution || next.isClientExecution()
 	}
 	return false
 }
@@ -203,17 +201,10 @@ func (s *session) applyFindings() {
 			s.fail(errIsolationChanged)
 		}
 		s.check(found.Failure)
-		if found.Refusal != nil && !s.isUncaughtRefusal(found) {
+		if found.Refusal != nil {
 			s.refuse(found.Refusal.Code, s.convertStoreText(found.Refusal.Message), found.IsTransient)
 		}
 	}
-}
-
-// isUncaughtRefusal reports whether found has the only pending refusal, and its error has arrived too. That
-// error shows which statement of a pipeline was refused, and is in the client's encoding.
-func (s *session) isUncaughtRefusal(found *plantrace.Findings) bool {
-	hasLaterRefusal := slices.ContainsFunc(s.reports.pending, func(later *plantrace.Findings) bool { return later.Refusal != nil })
-	return found.RefusalCount == 1 && !hasLaterRefusal && hasRefusalError(s.backend.reader.Unread())
 }
 
 // refuse fails the group with a refusal of the store.
@@ -239,19 +230,6 @@ func (s *session) convertStoreText(text string) string {
 		}
 		return character
 	}, text)
-}
-
-// hasRefusalError reports whether the complete messages in responses include the error of slipstream.raise_refusal.
-func hasRefusalError(responses []byte) bool {
-	for len(responses) >= pgwire.HeaderSize && pgwire.GetMessageSize(responses) <= len(responses) {
-		size := pgwire.GetMessageSize(responses)
-		if responses[0] == 'E' {
-			schema, _ := pgwire.FindErrorField(responses[pgwire.HeaderSize:size], 's')
-			return string(schema) == refusalSchema
-		}
-		responses = responses[size:]
-	}
-	return false
 }
 
 // isTraceNotice reports whether a notice is the copy of a traced record, which a low client_min_messages causes. body may be a prefix.

@@ -250,14 +250,18 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	if s.mayResetIsolation() {
 		s.discardUncheckedResult()
 	}
+	schema, _ := pgwire.FindErrorField(body, 's')
 	for _, found := range s.reports.pending {
+		if string(schema) == refusalSchema { // The error has the whole message, in the client's encoding.
+			found.Refusal = nil
+		}
 		if found.Failure == plantrace.ErrRoleAttributes && string(code) == pgerrcode.InsufficientPrivilege {
 			found.Failure = nil
 		}
 	}
 	s.applyFindings()
 	constraint, _ := pgwire.FindErrorField(body, 'n')
-	if schema, _ := pgwire.FindErrorField(body, 's'); string(schema) == refusalSchema {
+	if string(schema) == refusalSchema {
 		message, _ := pgwire.FindErrorField(body, 'M')
 		s.refuse(string(code), string(message), string(constraint) == guardConstraint)
 	}

@@ -118,10 +118,12 @@ func TestRefusalKeepsTheEarlierResultsOfAPipeline(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.exec(readRefusalFunction(t))
-	r.define(catchingSQL)
+	r.define(catchingSQL + "CREATE FUNCTION refuse_at_planning() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN refuse(1); END'")
 	client := r.connect(noWaitKeywords)
 	const rowCount = 3000
 	first := fmt.Sprintf("SELECT repeat('x', 20) FROM generate_series(1, %d)", rowCount)
+	client.send(append(makeExtendedQuery(readCounter), &pgproto3.Parse{Query: "SELECT refuse_at_planning()"}, &pgproto3.Bind{}, &pgproto3.Sync{})...)
+	client.expectResponse("a refused Bind", "1 !55000 I")
 	for range 20 {
 		for _, sql := range []string{"TABLE refused", "TABLE caught"} {
 			client.send(append(append(makeExtendedQuery(first), makeExtendedQuery(sql)...), &pgproto3.Sync{})...)

@@ -20,9 +20,8 @@ var (
 type Findings struct {
 	// MarkCount is the number of those calls that precede the records.
 	MarkCount uint64
-	// Refusal is the first report of slipstream.raise_refusal, of RefusalCount in all. Its message is in the database's encoding.
-	Refusal      *pgwire.Error
-	RefusalCount int
+	// Refusal is the first report of slipstream.raise_refusal. Its message is in the database's encoding.
+	Refusal *pgwire.Error
 	// IsTransient is set if a newer snapshot can end Refusal.
 	IsTransient bool
 	// Failure is set for something that the store has run although a replica refuses it.
@@ -118,8 +117,7 @@ func (c *Collector) consumeReport(code, report string) {
 		name, value, _ := strings.Cut(text, "=")
 		c.addAssignment(statement.LowerASCII(name), value, isSet)
 	case "refusal":
-		found := c.getFindings()
-		if found.RefusalCount++; found.Refusal == nil {
+		if found := c.getFindings(); found.Refusal == nil {
 			found.Refusal, found.IsTransient = &pgwire.Error{Code: code, Message: text}, isSet
 		}
 	}

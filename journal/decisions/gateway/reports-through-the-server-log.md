@@ -22,7 +22,7 @@ level to `postgres.log`. `debug_print_rewritten` is on at login and off by a ses
 
 - *The log has no order relative to the responses.* In a pipeline the backend is ahead, so the second statement's record failed the first.
   A mark before each pipelined query would have slowed every batch. Only statements that may report get one, and a refusal whose error has
-  already arrived is left to that error. That left the error early if a large result lay in between: see [the later gaps](../../bugs/gateway/gaps-of-the-trace.md).
+  already arrived was left to that error. That left the error early if a large result lay in between, and [a simpler rule](../../bugs/gateway/gaps-of-the-trace.md) has replaced it.
 - That shortcut first looked only at the records up to the next mark. A later statement's uncaught refusal then stood for a caught one, and
   the fallback row went out. The test showed it on 18 only: on 15 the snapshot check flushes in between.
 - *Scanning under the log's mutex* would make every session wait for one backend's 60 MB tree. The mutex covers only the copy into a
@@ -42,7 +42,9 @@ level to `postgres.log`. `debug_print_rewritten` is on at login and off by a ses
 | `BEGIN`, `set_config` of `max_staleness`, point query, `COMMIT` | 0.91, 1.03, 1.48 | 1.28, 1.14, 1.86 |
 | The same with two custom parameters | 1.78, 1.63, 1.86 | 2.43, 2.13, 3.01 |
 
-The last row writes nothing to the log; the larger inlined body of `set_config` is the suspected cause, and was not profiled.
+The last row writes nothing to the log; the cause is in the store. By `EXPLAIN ANALYZE` (the tenth percentile of 300, two runs), `describe_transaction` takes
+119 and 168 µs instead of 73 and 106. A custom parameter's `set_config` takes 69 and 79 µs instead of 46 and 65, and that of `max_staleness` 132 and 140 instead of 77 and 86.
+It runs again after the snapshot's import.
 `DISCARD PLANS` before every trace, the simplest rule, made the second and third row 1.7 to 2.7 times slower than with notices. It now runs only if the
 definitions have changed, or if the session has planned something that a trace could refuse.
 
