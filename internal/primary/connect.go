@@ -52,6 +52,7 @@ var sessionSettings = map[string]string{
 	"IntervalStyle":                       "postgres",
 	"extra_float_digits":                  "3",
 	"tcp_user_timeout":                    "30s",
+	"jit":                                 "off", // Compiling a catalog query can take seconds.
 }
 
 // keepaliveSettings make the server end a session whose client gave up during a network outage, and so never closed it.
