@@ -67,12 +67,19 @@ func (r *reconciler) checkAudit(ctx context.Context, e *description.Entry) error
 	if err := r.loadDescribed(ctx, audit.Entries); err != nil {
 		return err
 	}
+	var createdOIDs []uint32
 	for index := range audit.Entries {
-		if err := r.checkRow(ctx, state, &audit.Entries[index], audit.IsDeparsed); err != nil {
+		e := &audit.Entries[index]
+		// A managed relation is refused, whatever uses it.
+		canCreate := r.objects[e.Key()] == nil && e.Definition["creation"] != nil && string(e.Definition["isManaged"]) != "true"
+		if err := r.checkRow(ctx, state, e, audit.IsDeparsed); err != nil {
 			return err
 		}
+		if canCreate && r.objects[e.Key()] != nil {
+			createdOIDs = append(createdOIDs, e.OID)
+		}
 	}
-	return nil
+	return r.checkEarlierUses(ctx, createdOIDs)
 }
 
 func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *description.Entry, isDeparsed bool) error {
@@ -137,7 +144,7 @@ func (r *reconciler) checkUnknownRow(ctx context.Context, e *description.Entry, 
 	case e.Class == description.ClassIndex:
 		return r.markIndexesOutdated(ctx, e.Parent)
 	case e.Class == description.ClassComment:
-		if relation, err := r.findCreated(ctx, description.ClassRelation, e.OID); relation == nil {
+		if relation, err := r.find(ctx, description.ObjectKey{Class: description.ClassRelation, OID: e.OID}); relation == nil {
 			return err
 		}
 		e.Definition = row.Copied

@@ -1,11 +1,13 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/testsupport"
 )
 
 // hookingFixture makes tcn look like an extension with hooks. The primary has one session, so the setting stands for a preloaded library.
@@ -165,4 +167,60 @@ func TestTableThatCanBecomeAHypertableIsPublishedOnceItHasRows(t *testing.T) {
 	p.checkSameResult("SELECT sensor::text FROM reading")
 	p.run("TRUNCATE reading; ALTER TABLE reading ADD amount int")
 	p.checkSameResult("SELECT sensor::text FROM reading")
+}
+
+func TestCommentOfTableCreatedWithoutTriggers(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "SELECT")
+	p.run("SELECT")
+	p.execWithoutTriggers("CREATE TABLE job (id int PRIMARY KEY); COMMENT ON TABLE job IS 'a'; COMMENT ON COLUMN job.id IS 'b'")
+	p.run("SELECT")
+	p.checkSameResult("SELECT concat(obj_description('job'::regclass), col_description('job'::regclass, 1))")
+}
+
+// The command with event triggers precedes the first audit of the object that it uses. Its result must not stay incomplete.
+func TestUseOfObjectCreatedWithoutTriggers(t *testing.T) {
+	t.Parallel()
+	const issue = "A few changes without event triggers still cause a seed"
+	p := startPair(t, "SELECT")
+	p.run("SELECT")
+	p.execWithoutTriggers("CREATE SEQUENCE counter")
+	p.run("CREATE TABLE ticket (id int PRIMARY KEY DEFAULT nextval('counter'))")
+	p.run("SELECT")
+	p.checkSameResult("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'ticket'::regclass")
+
+	// Each audit sends only the new rows, so one store can reject them all.
+	for _, test := range []struct{ creation, use string }{
+		{"CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id)", "CREATE TABLE event_1 PARTITION OF event DEFAULT"},
+		{"CREATE TABLE log (id int) PARTITION BY LIST (id)", "CREATE VIEW recent AS TABLE log"},
+		{"CREATE TABLE pair (id int) PARTITION BY LIST (id)", "CREATE TABLE box (id int PRIMARY KEY, p pair)"},
+		{"CREATE TABLE own (id int) PARTITION BY LIST (id)", "CREATE POLICY visible ON own USING (true)"},
+		{"CREATE TABLE result (id int) PARTITION BY LIST (id)", "CREATE FUNCTION get_result() RETURNS result RETURN NULL::result"},
+		{"CREATE SCHEMA queue", "CREATE TABLE queue.job (id int PRIMARY KEY)"},
+		{"CREATE VIEW one AS SELECT 1 AS n", "SELECT"},
+		{"CREATE TYPE mood AS ENUM ('sad')", "SELECT"},
+		{"CREATE FUNCTION get_one() RETURNS int RETURN 1", "SELECT"},
+	} {
+		p.execWithoutTriggers(test.creation)
+		p.exec(test.use)
+		p.must(p.replayLog())
+		testsupport.ExpectKnownIssue(t, issue+": "+test.creation, "seed again.*without an event trigger", p.replay())
+		p.run("SELECT")
+	}
+}
+
+// TimescaleDB's create_hypertable fails on a published table.
+func TestKnownIssueConvertibleTableIsPublished(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE EXTENSION tcn; UPDATE pg_extension SET extname = 'timescaledb' WHERE extname = 'tcn'")
+	p.run(`CREATE TABLE by_serial (id bigserial PRIMARY KEY);
+		CREATE TABLE with_rows (taken_at date PRIMARY KEY); INSERT INTO with_rows VALUES ('2020-01-01')`)
+	p.run("SELECT")
+	for _, name := range []string{"by_serial", "with_rows"} {
+		var err error
+		if pgtest.QueryValue[bool](t, p.primary, "SELECT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = $1::text::regclass)", name) {
+			err = fmt.Errorf("table %s is published", name)
+		}
+		testsupport.ExpectKnownIssue(t, "`create_hypertable` fails on a published table", "is published", err)
+	}
 }
