@@ -23,21 +23,23 @@ func TestDDLReadsNoRowsOfOtherTables(t *testing.T) {
 
 	var sql string
 	// observe checks the rows that conn has read since the previous call, at every second call.
-	var earlier map[string]int
+	var earlier, cacheRowCounts map[string]int
 	observe := func(conn *pgx.Conn, server string) {
 		counts := pgtest.QueryValue[map[string]int](t, conn, `SELECT jsonb_object_agg(name, pg_stat_get_xact_tuples_returned(oid) + (
 				SELECT sum(pg_stat_get_xact_tuples_returned(indexrelid)) FROM pg_index WHERE indrelid = oid))
 			FROM unnest('{pg_class,pg_attribute,pg_constraint,pg_index,pg_depend,slipstream.object,slipstream.table_state}'::text[]) name, to_regclass(name) oid`)
 		for name, count := range earlier {
-			if counts[name]-count >= tableCount {
-				t.Errorf("%s read %d rows of %s on the %s, expected fewer than %d", sql, counts[name]-count, name, server, tableCount)
+			if limit := tableCount + choose(conn == p.primary, cacheRowCounts[name], 0); counts[name]-count >= limit {
+				t.Errorf("%s read %d rows of %s on the %s, expected fewer than %d", sql, counts[name]-count, name, server, limit)
 			}
 		}
 		earlier = choose(earlier == nil, counts, nil)
 	}
-	// Logical decoding resets the caches of p.primary, and reloading them reads the columns of each catalog that capture uses.
-	user := p.primaryServer.Open(t)
-	for round := range 2 { // The first fills the sessions' caches.
+	// Warm caches hide a lookup for each table, so the last round runs on p.primary, whose caches logical decoding resets.
+	// Reloading them reads the columns of each catalog that capture uses.
+	cacheRowCounts = map[string]int{"pg_attribute": 400}
+	warm := p.primaryServer.Open(t)
+	for round, user := range []*pgx.Conn{warm, warm, p.primary} { // The first fills the sessions' caches.
 		observePrimary := func() {}
 		if round > 0 {
 			observePrimary, p.observeStore = func() { observe(user, "primary") }, func() { observe(p.store, "store") }
