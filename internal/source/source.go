@@ -89,6 +89,9 @@ type Config struct {
 	// ReportUncaptured, unless it is nil, makes the WAL source mark each commit that has changed
 	// a catalog without a description. It is called before that commit is appended, and must not block.
 	ReportUncaptured func(scope capture.Scope, xid uint32)
+	// CheckTakeover, unless it is nil, tells the WAL source whether to mark the commit of xid, which has written tables that can be
+	// an extension's registries (capture.FilterRegistries). It fails only if ctx ends.
+	CheckTakeover func(ctx context.Context, xid uint32, tableOIDs []uint32) (bool, error)
 	// CommitChecker is optional.
 	CommitChecker CommitChecker
 	// Summarize, unless it is nil, lets pgoutput pass a transaction that the primary fails to decode.

@@ -105,3 +105,47 @@ func TestScriptChangesNoRoleOfTheStore(t *testing.T) {
 	checkSameOutcomes(t, c, "alice", rolesSQL, "TABLE applied_job", "SELECT get_applied()", "SELECT get_addon()")
 	checkUndisturbed(t, c)
 }
+
+// A takeover writes no catalog that has descriptions, and no read requests a heartbeat.
+func TestTakeoverWithoutDescriptionHidesNoRows(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		settings := installExtensionFiles(t, map[string]string{"tcn_archive.control": "default_version = '1'", "tcn_archive--1.sql": `
+			CREATE FUNCTION notify_change() RETURNS trigger LANGUAGE c AS '$libdir/tcn', 'triggered_change_notification';
+			CREATE TABLE by_name (schema_name name, table_name name PRIMARY KEY);
+			CREATE TABLE by_oid (relation regclass); ALTER TABLE by_oid REPLICA IDENTITY NOTHING`})
+		primarySettings := maps.Clone(settings)
+		primarySettings["shared_preload_libraries"] = "tcn"
+		c := clustertest.Start(t, clustertest.Options{Source: source, PrimarySettings: primarySettings, StoreSettings: settings, Fixture: `
+			CREATE EXTENSION tcn_archive; CREATE TABLE change_log (id serial PRIMARY KEY, schema_name name, table_name name);
+			CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE TABLE c (LIKE a INCLUDING ALL);
+			CREATE TABLE d (LIKE a INCLUDING ALL); INSERT INTO a VALUES (1); INSERT INTO b TABLE a; INSERT INTO c TABLE a; INSERT INTO d TABLE a`})
+		// A user's table of the same shape is no evidence, and its writes need no audit.
+		commitCount := c.GetRelayStatus(t, 0).UndescribedCommits
+		c.ExecPrimary(t, "INSERT INTO change_log (schema_name, table_name) VALUES ('public', 'a')")
+		checkSameOutcomes(t, c, "postgres", "TABLE change_log", "TABLE a")
+		if actual := c.GetRelayStatus(t, 0).UndescribedCommits; source == "wal" && actual != commitCount {
+			t.Errorf("the relay counts %d undescribed commits after a write to change_log, expected %d", actual, commitCount)
+		}
+
+		replica := c.ConnectReplica(t, 0)
+		pgtest.Exec(t, replica, "SET slipstream.max_staleness = 'off'")
+		for _, takeover := range []struct{ table, sql string }{
+			{"a", "INSERT INTO by_name VALUES ('public', 'a')"}, {"b", "INSERT INTO by_oid VALUES ('b')"},
+			{"c", "UPDATE by_name SET table_name = 'c'"},
+			{"d", `SELECT set_config(name, 'off', true) FROM pg_settings WHERE name = 'event_triggers';
+				CREATE TRIGGER notification AFTER INSERT ON d FOR EACH ROW EXECUTE FUNCTION notify_change()`},
+		} {
+			c.ExecPrimary(t, takeover.sql+"; DELETE FROM "+takeover.table)
+			pgtest.WaitUntil(t, "the replica refuses table "+takeover.table, func() bool {
+				var rowCount int
+				err := replica.QueryRow(t.Context(), "SELECT count(*) FROM "+takeover.table).Scan(&rowCount)
+				if err == nil && rowCount != 1 {
+					t.Fatalf("table %s has %d rows after %s, expected 1 or a refusal", takeover.table, rowCount, takeover.sql)
+				}
+				return err != nil && strings.Contains(err.Error(), "manages it")
+			})
+		}
+		checkUndisturbed(t, c)
+	})
+}

@@ -36,8 +36,9 @@ const (
 // catalogPoller captures the catalog changes that fire no event trigger, and allows a heartbeat only once they are captured.
 type catalogPoller struct {
 	config Config
-	// secretsSession and commits, which is nil on the WAL source, belong to the goroutine that decodes.
+	// secretsSession, takeovers and commits, which is nil on the WAL source, belong to the goroutine that decodes.
 	secretsSession *primary.Session
+	takeovers      takeoverChecker
 	commits        *commitChecker
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
@@ -157,6 +158,7 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 // addSecrets is source.Config.CompletePayload.
 func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (completed []byte, err error) {
 	p.commits.observePayload(payload)
+	p.takeovers.observePayload(payload)
 	if !description.LacksSecrets(payload) {
 		return payload, nil
 	}

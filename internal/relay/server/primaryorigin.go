@@ -185,6 +185,7 @@ func (o *primaryOrigin) openSource() error {
 	}
 	config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", config.SlotName)
 	if o.identity.Source == SourceWAL {
+		config.CheckTakeover = o.catalogs.takeovers.checkCommit
 		o.source = wal.New(config)
 	} else {
 		o.catalogs.commits = newCommitChecker(o.catalogs, filepath.Join(config.StateDirectory, roleHashFileName))
@@ -210,6 +211,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	defer o.catalogs.secretsSession.Close()
 	defer o.catalogs.commits.forgetSnapshot()
+	o.catalogs.takeovers.reset(o.catalogs)
 	o.sourceStart.Store(&after)
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {

@@ -64,6 +64,24 @@ func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ er
 	return version, nil
 }
 
+// RegistryCatalogOIDs has the system catalogs that are registries of every extension with hooks.
+var RegistryCatalogOIDs = map[string]uint32{"pg_trigger": 2620, "pg_seclabel": 3596}
+
+// FilterRegistries returns those of tableOIDs that are registries, or that primary does not see. A row of a registry can make an
+// extension manage a published table (sql/managed_tables.sql). It does not need InstallSQL.
+func FilterRegistries(ctx context.Context, primary *pgx.Conn, tableOIDs []uint32) (registryOIDs []uint32, _ error) {
+	// TimescaleDB takes no published table.
+	err := primary.QueryRow(ctx, `SELECT ARRAY(SELECT table_oid FROM unnest($1::oid[]) table_oid
+		WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid) OR EXISTS (
+			SELECT FROM (`+readExtensionSQL("hooking_extensions")+`) e WHERE extname <> 'timescaledb' AND (table_oid < 16384 OR EXISTS (
+				SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = table_oid AND deptype = 'e' AND refobjid = e.oid))))`,
+		tableOIDs).Scan(&registryOIDs)
+	if err != nil {
+		return nil, fmt.Errorf("check whether tables %d belong to an extension with hooks: %w", tableOIDs, err)
+	}
+	return registryOIDs, nil
+}
+
 // RecordCommits captures what undescribed commits have changed in scope, and tells replicas so.
 func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
 	_, err := recordCommits(ctx, primary, "capture_commits", scope, xids)

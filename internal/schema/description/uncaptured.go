@@ -15,6 +15,8 @@ const (
 	SharedCatalogs = "shared"
 	// RewrittenTables has the published tables whose rows were converted into a new file.
 	RewrittenTables = "rewritten tables"
+	// PossibleRegistries has the written tables that can be registries (capture.FilterRegistries). EncodeCommit takes none.
+	PossibleRegistries = "possible registries"
 	// BuiltinPrivileges stands for the rows of built-in relations, columns and schemas.
 	BuiltinPrivileges = "built-in privileges"
 	// TemporaryRelations and Indexes stand for their rows of pg_class, which explain writes to other catalogs.
@@ -57,7 +59,9 @@ func (w UncapturedWrites) RemoveDescribed(encoded []byte) {
 	p, err := ParsePayload(encoded)
 	// After a failure replicas seed. An extension's script is described as a whole.
 	if err != nil || slices.ContainsFunc(p.Entries, func(e Entry) bool { return e.Class == ClassExtension }) {
-		maps.DeleteFunc(w, func(write CatalogWrite, _ uint32) bool { return write.Catalog != SharedCatalogs })
+		maps.DeleteFunc(w, func(write CatalogWrite, _ uint32) bool {
+			return write.Catalog != SharedCatalogs && write.Catalog != PossibleRegistries
+		})
 		return
 	}
 	for _, e := range p.Entries {
@@ -103,6 +107,9 @@ func IsFromCommand(payload []byte) bool {
 	return !hasEntry(payload, "class", ClassDatabase) &&
 		(hasEntry(payload, "mode", ModeSet) || hasEntry(payload, "mode", ModePatch) || hasEntry(payload, "mode", ModeDrop))
 }
+
+// DescribesExtension reports whether a payload has an entry of ClassExtension.
+func DescribesExtension(payload []byte) bool { return hasEntry(payload, "class", ClassExtension) }
 
 // hasEntry searches for a field as PostgreSQL formats jsonb. Inside a string, the quotes would be escaped.
 func hasEntry[T ~string](payload []byte, field string, value T) bool {

@@ -224,6 +224,9 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 			return err
 		}
 	}
+	if err := d.resolveRegistryWrites(t, record.End); err != nil {
+		return err
+	}
 	commitTime := d.completion.Time
 	if t.isUncaptured() && !d.assembler.HasChanges(t.xid) { // The log of a pgoutput relay lacks this commit.
 		commitTime = -commitTime

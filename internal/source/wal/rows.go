@@ -119,6 +119,9 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	if table.LoadTarget == nil {
 		t.dropLoadOfFile(heap.Locator)
 	}
+	if table.CanNameTables && heap.Operation != xlog.HeapDelete {
+		t.addWrite(description.CatalogWrite{Catalog: description.PossibleRegistries, OID: uint32(table.ID)}, record.XID)
+	}
 	switch {
 	case table.Role == catalog.RoleRewrite:
 		t.addWrite(description.CatalogWrite{Catalog: description.RewrittenTables, OID: uint32(table.ID)}, record.XID)

@@ -116,6 +116,9 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		return err
 	}
 	d.monitor.report, d.logsLoads = s.config.ReportUncaptured, s.config.LogsLoads
+	if check := s.config.CheckTakeover; check != nil {
+		d.monitor.checkTakeover = func(xid uint32, tableOIDs []uint32) (bool, error) { return check(ctx, xid, tableOIDs) }
+	}
 	var inexactRows errorlog.Limiter
 	d.reportInexactRow = func(err error) {
 		inexactRows.Warn(s.config.Logger, "the WAL decoder cannot convert a value, so replicas refuse its table", err)

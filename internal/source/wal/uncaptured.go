@@ -42,6 +42,8 @@ type tupleAddress struct {
 type catalogMonitor struct {
 	// report is nil or source.Config.ReportUncaptured.
 	report func(scope capture.Scope, xid uint32)
+	// checkTakeover is nil or calls source.Config.CheckTakeover.
+	checkTakeover func(xid uint32, tableOIDs []uint32) (bool, error)
 	// dependencyFile is that of pg_shdepend, which every temporary table writes, if it has been rewritten.
 	dependencyFile uint32
 	// ignoredTuples are temporary functions, and chunks of the TOAST tables that FindSystemCatalog takes for pg_proc.
@@ -114,6 +116,9 @@ func (d *decoder) monitorUnreplayedFile(record *xlog.Record) {
 	if name == "pg_constraint" && d.isIgnoredConstraintWrite(record) {
 		return
 	}
+	if oid := capture.RegistryCatalogOIDs[name]; oid != 0 && d.heap.Operation != xlog.HeapDelete {
+		t.addWrite(description.CatalogWrite{Catalog: description.PossibleRegistries, OID: oid}, record.XID)
+	}
 	if name != "" && description.IsAuditedCatalog(name) && (name != "pg_proc" || !d.isIgnoredFunctionWrite(t, record)) {
 		t.addWrite(description.CatalogWrite{Catalog: name}, record.XID)
 	}
@@ -157,6 +162,26 @@ func (d *decoder) findWholeTuple(record *xlog.Record) (columnCount int, data []b
 		columnCount, _, data, _ = d.heap.New[0].Tuple.Split()
 	}
 	return columnCount, data
+}
+
+// resolveRegistryWrites replaces the writes of description.PossibleRegistries in t, which commits at position,
+// by a write of pg_class if an extension may have taken over a table.
+func (d *decoder) resolveRegistryWrites(t *transaction, position change.Position) error {
+	var tableOIDs []uint32
+	for write := range t.uncaptured {
+		if write.Catalog == description.PossibleRegistries {
+			tableOIDs = append(tableOIDs, write.OID)
+			delete(t.uncaptured, write)
+		}
+	}
+	if len(tableOIDs) == 0 || d.monitor.checkTakeover == nil || position <= d.after {
+		return nil
+	}
+	isTakeover, err := d.monitor.checkTakeover(t.xid, tableOIDs)
+	if isTakeover {
+		t.addWrite(description.CatalogWrite{Catalog: "pg_class"}, t.xid)
+	}
+	return err
 }
 
 func (t *transaction) isUncaptured() bool {

@@ -23,7 +23,14 @@ The primary decides, not each store. A store that preloads the library would sti
 and the chunks would have to be published and altered. An operator whose stores do run the extension says so with `slipstream_capture.passive_extensions`.
 
 A takeover can write no system catalog, so the probe runs this query too, except for TimescaleDB, which takes no published table. On pgoutput a probe precedes each commit.
-On the wal source it precedes only heartbeats, and closing that window would need the decoder to mark each commit that writes the extension's tables.
+On the wal source it preceded only heartbeats, and until the next one a read that accepted staleness got 0 of a table's 1 rows.
+
+| Option for the wal source | Result |
+|---|---|
+| Mark each commit that writes a table with a `regclass` or two `name` columns | Users' audit tables have that shape, and continuous marks keep replicas from publishing. |
+| The heartbeat's probe lists the extensions' tables for the decoder | It misses a takeover that closely follows `CREATE EXTENSION`, and a busy table of the extension still needs continuous marks. |
+| **Such a commit, or one that writes `pg_trigger` or `pg_seclabel`, gets pgoutput's probe** | Chosen: `relay/server/takeover.go`. It is marked only if the probe has changed. A table of no extension with hooks costs one query in 10 s. |
+
 An exclusive lock on one of the extension's tables delays audits, and after 700 ms fails the capture of a concurrent command.
 
 ## A seed for each new chunk
@@ -37,6 +44,11 @@ A managed relation is refused and has no rows, so the audit simply describes it 
 
 A new table with a key still caused a seed. The first guess, the order of the audit's entries, was wrong: a capture of roles had published the table before any audit had described it.
 A relay now publishes only what an audit has seen.
+
+Creating an object late was a **wrong answer** if a command with event triggers had used it before the audit: a partitioned table had no partition, and so no rows.
+Views, columns and the tables of a new schema stayed refused or missing. Describing every new partitioned table before each command that uses it would be quadratic in a migration,
+and retrying each class of object would be a new mechanism. So such a use causes a seed again (`audit_late.go`), except by a default, which is set again.
+A comment was lost because the audit required a table that the store had already created, and not one that it was about to create.
 
 After `DROP EXTENSION timescaledb`, its hook failed every statement of the relay's open connections, and replicas stayed stale. A session now reconnects after such an error.
 

@@ -17,6 +17,8 @@ import (
 var ErrNoPublication = errors.New("publication " + primary.PublicationName + " does not exist")
 
 const (
+	nameOID           = 19
+	regclassOID       = 2205
 	arraySendOID      = 2401
 	int2vectorSendOID = 2411
 	oidvectorSendOID  = 2421
@@ -53,6 +55,8 @@ type Table struct {
 	LogsDeletedRows bool
 	// LoadTarget is set by FindTableByFile, whatever the role.
 	LoadTarget *LoadTarget
+	// CanNameTables is set like LoadTarget, if the table has the columns of a registry: see capture.FilterRegistries.
+	CanNameTables bool
 }
 
 // view derives and caches the tables and types that one transaction sees.
@@ -88,9 +92,22 @@ func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, err
 	}
 	table, err := v.buildTable(class)
 	if v.tables[key] = table; err == nil {
-		table.LoadTarget = v.findLoadTarget(class)
+		table.LoadTarget, table.CanNameTables = v.findLoadTarget(class), v.canNameTables(class)
 	}
 	return table, err
+}
+
+func (v *view) canNameTables(class *row) bool {
+	nameCount := 0
+	for attribute := range v.findRows(attributeRelation, v.getOID(class, classOID)) {
+		switch v.getOID(attribute, attributeType) {
+		case regclassOID:
+			return true
+		case nameOID:
+			nameCount++
+		}
+	}
+	return nameCount > 1
 }
 
 // findClassByFile returns a row of pg_class, or nil.
