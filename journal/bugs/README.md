@@ -99,9 +99,11 @@
 - [A command in an early event trigger reordered columns](capture/commands-in-early-event-triggers.md)
 - [Commits after a change of an event trigger were visible](capture/commits-after-event-trigger-change.md)
 - [A second command without an event trigger hid a conversion](capture/conversion-before-untriggered-command.md)
+- [Later commands hid a conversion, and audits skipped four catalogs](capture/conversion-evidence.md)
 - [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](capture/ddl-after-explain-analyze.md)
 - [Nodes returned to a former primary after a dump was restored elsewhere](capture/former-primary-of-another-system.md)
 - [A second command hid a rewrite without event triggers](capture/hidden-rewrite.md)
+- [JIT compilation delayed preflight and each start of a relay](capture/jit-delayed-preflight.md)
 - [An object was lost if it reused the name of one that was dropped without capture](capture/name-reused-after-uncaptured-drop.md)
 - [Options for open issues of capture](capture/open-capture-issues.md)
 - [An open transaction locked the publication](capture/publication-lock.md)
@@ -149,18 +151,21 @@
 - [Network outages used up the primary's connections](definitions/connections-left-by-partitions.md)
 - [An earlier command of its transaction hid a conversion](definitions/conversion-after-own-command.md)
 - [DETACH PARTITION or VACUUM FULL hid a conversion](definitions/conversion-before-detach.md)
+- [A view with CYCLE marks was refused, and two errors did not name replication](definitions/cycle-marks-and-unreplicated-kinds.md)
 - [Dropping a default that only a partition had, while adding a column, caused a seed](definitions/default-of-a-child-only.md)
 - [A default operator class was ignored for computed values](definitions/default-operator-class-on-computed-values.md)
 - [Definitions that could not be loaded stopped all reads](definitions/definition-load.md)
 - [Apply kept the table definitions of a replaced store](definitions/definitions-of-replaced-store.md)
 - [A loop of grants, columns, labels or indexes took quadratic time](definitions/descriptions-by-command.md)
 - [ADD COLUMN of a domain filled old rows differently on replicas](definitions/domain-column-in-old-rows.md)
+- [A domain's NOT NULL failed hard under ON ERROR](definitions/domain-not-null-under-on-error.md)
 - [Dropping an expression and its source column forced a seed](definitions/dropped-expression-and-source.md)
 - [SET EXPRESSION on an indexed column of a partitioned table forced a seed](definitions/expression-of-indexed-partitions.md)
 - [SET EXPRESSION with the earlier text was skipped](definitions/expression-with-reused-text.md)
 - [A generated column on `ll_to_earth` refused its table](definitions/extension-function-needs-search-path.md)
 - [Moving an extension away from its prerequisite caused a seed](definitions/extension-moves-from-prerequisite.md)
 - [An extension's script was described before it had finished](definitions/extension-script-described-too-early.md)
+- [Extensions with hooks, fatal scripts and their own roles](definitions/extensions-with-hooks.md)
 - [An index that only the store evaluates forced a seed](definitions/failing-index-expressions.md)
 - [Objects failed permanently if they arrived before an extension's rows](definitions/failures-before-extension-table-is-copied.md)
 - [A function that was added to an extension was missing or outdated](definitions/function-added-to-extension.md)
@@ -265,6 +270,7 @@
 - [DDL after a Parse and Flush failed the next query](gateway/flushed-parse.md)
 - [A function's demand was guessed from words](gateway/function-demand-by-words.md)
 - [A first query was not repeated if its function had gained a trait](gateway/function-gains-a-trait.md)
+- [What the trace and the list of unavailable objects missed](gateway/gaps-of-the-trace.md)
 - [The gateway's own commands needed the client's privileges on built-in functions](gateway/gateway-calls-revoked-functions.md)
 - [A narrow client encoding let a handler hide a refusal](gateway/handler-and-client-encoding.md)
 - [A WITH HOLD cursor escaped all checks](gateway/held-cursor-checks.md)
@@ -278,7 +284,9 @@
 - [A new enum label ended readers that had its word as an identifier](gateway/label-equal-to-an-identifier.md)
 - [A first query with large messages was not repeated](gateway/large-first-query.md)
 - [The gateway repeated or continued work that no rollback undoes](gateway/lasting-effects.md)
+- [A cancel request hit a later statement](gateway/late-cancel-request.md)
 - [A later demand counted from the wrong time](gateway/later-demand.md)
+- [The gateway refused logins that the primary accepts](gateway/logins-that-the-primary-accepts.md)
 - [A cancel request was lost between statements](gateway/lost-cancel-request.md)
 - [A portal of SHOW was lost at the first query](gateway/lost-settings-portal.md)
 - [SJIS hid names from the gateway](gateway/multibyte-client-encoding.md)
@@ -311,6 +319,7 @@
 
 ## Operations
 
+- [A connection was used before it was checked](operations/connection-checks.md)
 - [Bad values gave exit status 1](operations/exit-status-of-bad-values.md)
 - [DDL during a relay's upgrade made every replica seed](operations/function-language-at-upgrade.md)
 - [Two kills during its start deleted an intact store](operations/killed-store-start.md)
@@ -318,12 +327,14 @@
 - [preflight passed a primary that cannot work](operations/preflight-omissions.md)
 - [A locked table blocked preflight and a new relay](operations/preflight-waited-for-table-lock.md)
 - [preflight passed although relays used every slot](operations/preflight-without-free-slot.md)
+- [Each secret file had its own reader](operations/secret-files.md)
 - [A relay's upgrade failed a parallel dump](operations/upgrade-beside-parallel-dump.md)
 - [The first relay that is upgraded from d656498 waits for a dump or DDL](operations/upgrade-from-d656498-waits.md)
 
 ## Relay
 
 - [Rows preceded a catalog write that awaited a synchronous standby](relay/catalog-write-awaiting-standby.md)
+- [A commit's timestamp doubled as a marker](relay/commit-time-as-marker.md)
 - [A lossy failover made a wal relay discard its log](relay/decoder-checkpoint-after-fork.md)
 - [A replica forgot that its store was wrong](relay/forgotten-wrong-store.md)
 - [Nodes returned to a former primary with the same timeline number](relay/former-primary-on-equal-timeline.md)
@@ -405,7 +416,7 @@
 - [What the fixes after 76adb19 cost on the main path](sources/cost-of-fixes.md)
 - [A decoding error of PostgreSQL made every replica seed](sources/decoding-error-after-begin.md)
 - [A delete during a load was lost](sources/delete-during-load.md)
-- [The first value of a type that the WAL decoder lacks causes a seed](sources/first-undecodable-value.md)
+- [The first value of a type that the WAL decoder lacks caused a seed](sources/first-undecodable-value.md)
 - [An issn value lost its variant digits](sources/issn-variant-digits.md)
 - [Checks that were loosened or blind](sources/loosened-checks.md)
 - [A pgoutput relay retried for good if its slot's WAL was missing](sources/missing-wal-on-pgoutput.md)
@@ -414,6 +425,7 @@
 - [A stopped walsender is never replaced](sources/stopped-walsender.md)
 - [A relay kept decoding a database whose name another had taken](sources/swapped-database.md)
 - [Rolled-back DDL made pgoutput start a new log](sources/undecodable-transaction.md)
+- [A solid and a regrouped jsonpath were sent like other values](sources/values-sent-alike.md)
 - [A later command hid a catalog write from the WAL decoder](sources/write-before-later-command.md)
 
 ## Store
@@ -443,6 +455,7 @@
 
 - [An aggregate of `(*)` was missing on replicas](testing/aggregate-without-arguments.md)
 - [PGREQUIREAUTH kept a replica from reaching its store](testing/authentication-variables-and-store.md)
+- [A test counted cache reloads as scans of pg_attribute](testing/cache-reloads-counted-as-scans.md)
 - [The chaos tests failed on two cores](testing/chaos-tests-on-two-cores.md)
 - [EXECUTE of computed SQL was never repeated](testing/execute-was-not-repeated.md)
 - [transaction_timeout ended a transaction that had already failed](testing/failed-transaction-timeout.md)

@@ -6,6 +6,7 @@
 
 - [Host rules, and members of a superuser](access/access-rules.md)
 - [Role changes in commit order](access/role-capture.md)
+- [The primary stores no secret, and a loopback relay checks accounts](access/secrets-outside-the-primary.md)
 - [The primary's server settings](access/server-settings.md)
 
 ## Apply
@@ -39,33 +40,46 @@
 - [Direct writes to the primary's catalogs](capture/catalog-audit.md)
 - [Concurrent DDL: old snapshots and deadlocks](capture/concurrent-ddl.md)
 - [A heartbeat proves that capture was intact](capture/fail-closed.md)
+- [Tables without a usable key get REPLICA IDENTITY FULL](capture/keyless-tables.md)
 - [Migrations in a schema of 10,000 tables](capture/large-schemas.md)
+- [A pgoutput relay logs a commit only after a probe that sees it](capture/probe-before-commit.md)
 - [Capturing schema changes](capture/schema-capture.md)
 - [Commands that event triggers see too late](capture/schema-concurrent-commands.md)
+- [Nodes run beside the latest release only](capture/upgrade-from-latest-release.md)
 
 ## Definitions
 
 - [A definition's text does not fix its meaning](definitions/bindings.md)
+- [Showing constraints without enforcing them](definitions/displayed-constraints.md)
 - [What a store takes from an extension](definitions/extensions.md)
-- [Showing foreign keys](definitions/foreign-keys.md)
 - [Indexes on user-defined functions, and planner statistics](definitions/function-indexes.md)
 - [Materialized views](definitions/materialized-views.md)
 - [Index entries that fit only on the primary](definitions/oversized-index-entries.md)
 - [Casts, and objects whose absence changes a query](definitions/schema-casts.md)
 - [Representing the schema on the store](definitions/schema-on-the-store.md)
 - [Objects in `pg_catalog`, and edited built-in objects](definitions/schema-system-objects.md)
+- [Table states as a typed state machine](definitions/table-states.md)
 - [Generated columns, xml, domain constraints, and what verify compares](definitions/values-and-verify.md)
 
 ## Gateway
 
+- [Refusing only the dumps that would be incomplete](gateway/dumps-of-a-replica.md)
 - [Whether pinning stays the default](gateway/gateway-pinning.md)
 - [The gateway's cost per query](gateway/gateway-speed.md)
 - [Keeping client SQL on the published snapshot](gateway/gateway-transactions.md)
 - [`min_lsn` after a failover](gateway/min-lsn-after-failover.md)
+- [Inside a query, only set_config states a freshness requirement](gateway/only-set-config-in-a-query.md)
 - [Readers take CPU time from apply](gateway/reader-priority.md)
+- [The store reports through its server log](gateway/reports-through-the-server-log.md)
 - [Ending only the readers that a schema change affects](gateway/scoped-barriers.md)
+- [Sequence values come from the primary when they are read](gateway/sequence-values.md)
 - [Exporting up to 200 snapshots a second](gateway/snapshot-exporters.md)
 - [A standby's answers for times, transaction IDs and lag](gateway/standby-answers.md)
+- [One list of the objects whose errors a handler could hide](gateway/unavailable-objects.md)
+
+## Layout
+
+- [Splitting `schema`, `gateway` and `primary`](layout/packages.md)
 
 ## Relay
 
@@ -74,7 +88,12 @@
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
 - [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
 - [Restarting a relay late in a large transaction](relay/relay-restart.md)
+- [What makes status fail, and what preflight predicts](relay/status-exit-code.md)
 - [Switchovers without a seed](relay/switchover.md)
+
+## Router
+
+- [One endpoint that hides failing replicas](router/routing-and-failover.md)
 
 ## Seeding
 
@@ -86,6 +105,7 @@
 ## Sources
 
 - [The assembler's subtransaction state](sources/assembler.md)
+- [Extension types on the WAL decoder: send formats, with stored bytes only where text is rounded](sources/extension-types.md)
 - [Where pgoutput's stream cannot be taken at its word](sources/pgoutput-corrections.md)
 - [Reading pgoutput so that the walsender's writes coalesce](sources/pgoutput-reader.md)
 - [The WAL decoder replays the catalogs instead of receiving layouts](sources/wal-catalog-replay.md)
@@ -95,6 +115,7 @@
 
 - [More data than memory](store/cold-data.md)
 - [A hung backend of the store](store/hung-backend.md)
+- [The index of a keyless table starts with a time and an integer](store/keyless-row-index.md)
 - [Running the store when the node runs as root](store/running-postgres-as-root.md)
 - [The store's checkpoints: lag against recovery time](store/store-checkpoints.md)
 - [Detecting truncated files and zeroed pages](store/store-file-sizes.md)
@@ -105,6 +126,7 @@
 
 ## Testing
 
+- [A CI that fails only for real faults](testing/ci-stages.md)
 - [Comparing replicas with a physical standby](testing/differential-test.md)
 - [Fault testing](testing/fault-testing.md)
 - [Faults under the full load](testing/faults-under-load.md)
