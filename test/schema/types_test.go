@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/testsupport"
 )
 
@@ -319,4 +320,34 @@ func TestTypesSurviveFailoversBetweenTheSources(t *testing.T) {
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
 		t.Errorf("the replica has seeded %d times: %s", status.SeedCount, status.SeedReason)
 	}
+}
+
+// The claim and the slot are those that the WAL decoder of the previous release leaves on the primary.
+func TestRoundedTypeIsPublishedAfterTheLastRelayUpgrade(t *testing.T) {
+	t.Parallel()
+	const relayID, reason = "00000000000a", "which a relay of the previous release cannot decode"
+	c := clustertest.Start(t, clustertest.Options{Fixture: requireExtensions(t, "seg") + "CREATE TABLE widened (id int PRIMARY KEY)"})
+	c.ExecPrimary(t, "SELECT pg_create_physical_replication_slot('"+slot.Prefix+relayID+"')")
+	c.ExecPrimary(t, `INSERT INTO slipstream.watermark (relay) SELECT concat('`+relayID+`@', oid, '@', system_identifier)
+		FROM pg_database, pg_control_system() WHERE datname = current_database()`)
+	c.ExecPrimary(t, `ALTER TABLE widened ADD value seg; INSERT INTO widened VALUES (1, '1.2345678');
+		CREATE TABLE keyless AS TABLE widened; CREATE MATERIALIZED VIEW report AS TABLE widened`)
+	c.WaitUntilCaughtUp(t)
+	tables := []string{"widened", "keyless", "report"}
+	for _, table := range tables {
+		checkRefused(t, connectReplica(t, c), "TABLE "+table, reason)
+		if pgtest.QueryValue[bool](t, c.ConnectPrimary(t), "SELECT slipstream.is_published($1::text::regclass)", table) {
+			t.Errorf("%s is published, expected it not to be", table)
+		}
+	}
+
+	testsupport.RequireNoError(t, slot.Claim(t.Context(), c.ConnectPrimary(t), relayID))
+	reader := connectReplica(t, c)
+	for _, table := range tables {
+		pgtest.WaitUntil(t, table+" has its exact value", func() bool {
+			var isExact bool
+			return reader.QueryRow(t.Context(), "SELECT seg_lower(value) = 1.2345678::float4 FROM "+table).Scan(&isExact) == nil && isExact
+		})
+	}
+	checkOneSeedOnWAL(t, c)
 }

@@ -50,7 +50,8 @@ func TestTeardownBesideADatabaseAtItsConnectionLimit(t *testing.T) {
 	conn := server.Open(t)
 	for _, sql := range []string{
 		"CREATE ROLE operator LOGIN REPLICATION PASSWORD 'secret'", "CREATE DATABASE archive CONNECTION LIMIT 0",
-		`CREATE SCHEMA slipstream AUTHORIZATION operator CREATE TABLE watermark (relay text PRIMARY KEY, counter bigint)`,
+		`CREATE SCHEMA slipstream AUTHORIZATION operator CREATE TABLE deferred_table (oid oid)
+			CREATE TABLE watermark (relay text PRIMARY KEY, id uuid, counter bigint)`,
 		"SELECT pg_create_physical_replication_slot('slipstream_' || id) FROM unnest('{00000000000a,00000000000b}'::text[]) id",
 	} {
 		pgtest.Exec(t, conn, sql)

@@ -12,16 +12,27 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/storedvalue"
 )
 
-// Claim records that the relay uses its slot for the database of conn.
+// Claim records that the relay uses its slot for the database of conn, and with the nil UUID that it decodes the types of storedvalue.
+// It then has the unpublished tables with those types examined again, which slipstream.has_previous_decoder may have refused.
 func Claim(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	if _, err := conn.Exec(ctx, `
-		INSERT INTO slipstream.watermark (relay, counter)
-		SELECT concat($1::text, '@', oid, '@', system_identifier), (pg_current_wal_insert_lsn() - '0/0'::pg_lsn)::bigint
+		INSERT INTO slipstream.watermark (relay, id, counter)
+		SELECT concat($1::text, '@', oid, '@', system_identifier), '00000000-0000-0000-0000-000000000000',
+			(pg_current_wal_insert_lsn() - '0/0'::pg_lsn)::bigint
 		FROM pg_database, pg_control_system(), set_config('synchronous_commit', 'local', true) WHERE datname = current_database()
-		ON CONFLICT (relay) DO UPDATE SET counter = excluded.counter`, relayID); err != nil {
+		ON CONFLICT (relay) DO UPDATE SET id = excluded.id, counter = excluded.counter`, relayID); err != nil {
 		return fmt.Errorf("claim the slot of relay %s: %w", relayID, err)
+	}
+	if _, err := conn.Exec(ctx, `
+		INSERT INTO slipstream.deferred_table
+		SELECT DISTINCT attrelid FROM pg_attribute, set_config('synchronous_commit', 'local', true)
+		WHERE atttypid = ANY (ARRAY(SELECT oid FROM pg_type t WHERE `+storedvalue.TypeCondition+`))
+		  AND attrelid NOT IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE `+IsOwnPublicationSQL+`)`,
+	); err != nil {
+		return fmt.Errorf("have the tables with rounded types examined again: %w", err)
 	}
 	return nil
 }

@@ -16,12 +16,13 @@ var sqlFiles embed.FS
 
 // readSQL returns scripts that need none of the installed functions in place of a query.
 func readSQL(names ...string) string {
-	return expandSQL(names, readExtensionSQL("managed_tables"), readExtensionSQL("convertible_table"))
+	return expandSQL(names, readExtensionSQL("managed_tables"), readExtensionSQL("convertible_table"), "false")
 }
 
 // readInstallationSQL keeps the queries about extensions out of the plans of eligibility.sql, which each command executes several times.
 func readInstallationSQL() string {
-	return expandSQL(primaryScripts, "SELECT * FROM slipstream.list_managed_relations($1)", "slipstream.is_convertible_table(c.oid)")
+	return expandSQL(primaryScripts, "SELECT * FROM slipstream.list_managed_relations($1)", "slipstream.is_convertible_table(c.oid)",
+		"slipstream.has_previous_decoder()")
 }
 
 func readExtensionSQL(name string) string {
@@ -29,14 +30,14 @@ func readExtensionSQL(name string) string {
 	return passive.Replace(strings.ReplaceAll(script.Read(sqlFiles, name), "/* hooking extensions */", script.Read(sqlFiles, "hooking_extensions")))
 }
 
-func expandSQL(names []string, managedTables, isConvertibleTable string) string {
+func expandSQL(names []string, managedTables, isConvertibleTable, hasPreviousDecoder string) string {
 	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
 	eligibility := script.Read(sqlFiles, "eligibility")
 	expanded := strings.NewReplacer("/* eligibility query */", eligibility,
 		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
-		"/* managed tables */", managedTables, "/* is convertible table */", isConvertibleTable,
+		"/* managed tables */", managedTables, "/* is convertible table */", isConvertibleTable, "/* has previous decoder */", hasPreviousDecoder,
 		"/* managed tables query */", readExtensionSQL("managed_tables"), "/* hooking extensions */", readExtensionSQL("hooking_extensions"),
 		"/* convertible table condition */", readExtensionSQL("convertible_table"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),

@@ -47,8 +47,10 @@ It stayed on the decoder, with a p99 lag of 105 ms and a maximum of 185 ms, besi
 - A scan of the primary creates its reading function in `pg_temp`, in a transaction that is rolled back. An installed function would need a grant to each table's owner, as whom a scan runs.
 - Parsing a `box2d` takes 10.9–11.1 µs in PL/pgSQL, against 2.0–2.1 for its text. These types are rare, so that was not tuned.
 - The description of such a table has a reason that only this release ignores. A replica of the previous one would otherwise copy rounded text.
-- Not solved: during a rolling upgrade, a relay of the previous release on the WAL decoder meets these values once an upgraded relay has published their tables. It then changes to pgoutput, or stops under `--source wal`.
-  No state on the primary tells the releases of stopped relays apart.
+- During a rolling upgrade, a relay of the previous release on the WAL decoder met these values once an upgraded relay had published their tables, started a new log and changed to pgoutput.
+  So they stay unpublished while such a relay has a physical slot. Each release records a claim of its slot, and this one gives that row the nil UUID. A relay has the tables examined again after its claim.
+  A test of running relays, by `application_name`, would miss one that is reconnecting. A publication that only this release reads would let a replica behind an older relay miss rows.
+  With bbbd2b3's program and two relays, the second changed to pgoutput before this rule. With it both stayed on the decoder, and the tables were copied after the second upgrade.
 
 **Containers of a type without a send function** (`raster[]`, `isbn[]`, `box2d[]`) stay refused. pgoutput asks for the container's send format, and its walsender fails on the first such row, which stops that relay for every table.
 So publishing them is safe only if no relay ever uses pgoutput. A publication that only the decoder reads would let a replica miss rows silently after a failover.

@@ -84,7 +84,9 @@ LEFT JOIN LATERAL (
             THEN 'a base type that belongs to no extension'
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
-            THEN 'which has no binary format' END) p(problem)
+            THEN 'which has no binary format'
+        WHEN CASE WHEN t.oid >= 16384 AND /* is stored type */ THEN /* has previous decoder */ END
+            THEN 'which a relay of the previous release cannot decode; upgrade every relay, or drop its slot and alter the table' END) p(problem)
     -- A value that cannot be decoded comes first: see is_comparison_refusal.
     WHERE problem IS NOT NULL OR (t.typtype <> 'b' OR t.typelem <> 0 AND t.typlen = -1 OR t.typname = 'varchar') AND t.oid = ANY (ARRAY(
         SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (

@@ -161,6 +161,15 @@ BEGIN
     RETURN (SELECT max(oid)::text FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = ANY (/* publication oids */));
 END $$;
 
+-- Whether the WAL decoder of the previous release has a slot for this database. A published value of internal/storedvalue would end
+-- its log, and make it change to pgoutput. This release's claim of a slot has the nil UUID (slot.Claim).
+CREATE OR REPLACE FUNCTION slipstream.has_previous_decoder() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_replication_slots, pg_database d, slipstream.watermark
+        WHERE slot_type = 'physical' AND datname = current_database() AND id <> '00000000-0000-0000-0000-000000000000'
+          AND slot_name = 'slipstream_' || split_part(relay, '@', 1) AND split_part(relay, '@', 2) = d.oid::text);
+END $$;
+
 -- See internal/storedvalue.
 CREATE OR REPLACE FUNCTION slipstream.has_stored_type(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
