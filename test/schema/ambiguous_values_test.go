@@ -54,7 +54,8 @@ func checkJSONPathsAreExactOrRefused(t *testing.T, source string) {
 		{"paths[999]", "INSERT INTO %s (id, path, paths) VALUES (2, " + ordinaryPath + ", array_fill(%s, '{999}'))", true},
 	}
 	fixture := "CREATE DOMAIN filter AS jsonpath; CREATE TYPE rule AS (id int, filter filter);" +
-		"CREATE TABLE seeded (id int PRIMARY KEY, path jsonpath, paths jsonpath[], rule rule); INSERT INTO seeded VALUES (1, " + regroupedPath + ");"
+		"CREATE TABLE seeded (id int PRIMARY KEY, path jsonpath, paths jsonpath[], rule rule);" +
+		"INSERT INTO seeded VALUES (1, " + regroupedPath + ");"
 	for index := range cases {
 		fixture += fmt.Sprintf("CREATE TABLE logged_%d (LIKE seeded INCLUDING ALL); INSERT INTO logged_%[1]d VALUES (1);", index)
 	}
@@ -95,21 +96,26 @@ func TestPostGISSolidsAreRefused(t *testing.T) {
 func checkSolidsAreRefused(t *testing.T, source string) {
 	// Only the solid contains the point of the query.
 	const solid, surface = "'BOX3D(0 0 0,2 2 2)'::box3d::geometry", "'BOX3D(0 0 0,2 2 2)'::box3d::geometry::bytea::geometry"
-	const querySQL = "SELECT array_agg(ST_3DIntersects(%s, 'POINT(1 1 1)') ORDER BY id)::text FROM %s"
+	const querySQL = "SELECT array_agg(ST_3DIntersects(ST_SetSRID(%s, 0), 'POINT(1 1 1)') ORDER BY id)::text FROM %s"
 	c := clustertest.Start(t, clustertest.Options{Source: source, AllowsRepairs: true, Fixture: fmt.Sprintf(`CREATE EXTENSION postgis;
 		CREATE TABLE seeded (id int PRIMARY KEY, shape geometry, shapes geometry[]); INSERT INTO seeded VALUES (1, %[1]s);
 		CREATE TABLE nested (LIKE seeded INCLUDING ALL); INSERT INTO nested VALUES (1, NULL, ARRAY[%[1]s]);
 		CREATE TABLE beside_text (id int PRIMARY KEY, shape geometry, bounds box2d); INSERT INTO beside_text VALUES (1, %[1]s);
 		CREATE TABLE logged (LIKE seeded INCLUDING ALL); INSERT INTO logged VALUES (1, %[2]s), (2, 'POINT EMPTY');
+		CREATE TABLE collected (id int PRIMARY KEY, shape geometry); INSERT INTO collected VALUES (1, ST_ForceSFS(%[1]s));
+		CREATE TABLE area (id int PRIMARY KEY, shape geography);
+		INSERT INTO area VALUES (1, 'GEOMETRYCOLLECTION Z (POINT Z EMPTY, LINESTRING Z (0 0 0, 2 2 2))');
 		CREATE TABLE widened (id int PRIMARY KEY); INSERT INTO widened VALUES (1)`, solid, surface)})
 	c.ExecPrimary(t, "INSERT INTO logged VALUES (3, "+surface+"); ALTER TABLE widened ADD hull geometry DEFAULT "+surface)
-	for _, query := range []string{fmt.Sprintf(querySQL, "shape", "logged"), fmt.Sprintf(querySQL, "hull", "widened")} {
+	for _, query := range []string{
+		fmt.Sprintf(querySQL, "shape", "logged"), fmt.Sprintf(querySQL, "hull", "widened"), fmt.Sprintf(querySQL, "shape::geometry", "area"),
+	} {
 		if checkExactOrRefused(t, c, query, "solid") {
-			t.Errorf("%s is refused for a closed surface", query)
+			t.Errorf("%s is refused, but reads no solid", query)
 		}
 	}
 	c.ExecPrimary(t, "INSERT INTO logged VALUES (4, "+solid+"); ALTER TABLE widened ADD shape geometry DEFAULT "+solid)
-	for _, table := range []string{"seeded", "logged", "widened"} {
+	for _, table := range []string{"seeded", "collected", "logged", "widened"} {
 		checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "shape", table), "solid")
 	}
 	checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "shapes[1]", "nested"), "solid")
