@@ -199,6 +199,7 @@ func TestUseOfObjectCreatedWithoutTriggers(t *testing.T) {
 		{"CREATE SCHEMA queue", "CREATE TABLE queue.job (id int PRIMARY KEY)"},
 		{"CREATE VIEW one AS SELECT 1 AS n", "SELECT"},
 		{"CREATE TYPE mood AS ENUM ('sad')", "SELECT"},
+		{"CREATE TYPE point3 AS (x int)", "SELECT"},
 		{"CREATE FUNCTION get_one() RETURNS int RETURN 1", "SELECT"},
 	} {
 		p.execWithoutTriggers(test.creation)

@@ -49,6 +49,7 @@ Creating an object late was a **wrong answer** if a command with event triggers 
 Views, columns and the tables of a new schema stayed refused or missing. Describing every new partitioned table before each command that uses it would be quadratic in a migration,
 and retrying each class of object would be a new mechanism. So such a use causes a seed again (`audit_late.go`), except by a default, which is set again.
 A comment was lost because the audit required a table that the store had already created, and not one that it was about to create.
+A composite type without an event trigger was missing for good: its relation depends internally on the type, so the audit did not require it. It now causes a seed, like other types.
 
 After `DROP EXTENSION timescaledb`, its hook failed every statement of the relay's open connections, and replicas stayed stale. A session now reconnects after such an error.
 

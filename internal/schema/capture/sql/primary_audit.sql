@@ -42,7 +42,10 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
         'isRequired', CASE WHEN oid < 16384 OR class IN ('index', 'comment') THEN false
-            WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
+            WHEN parent <> 0 THEN true
+            WHEN class = 'relation' AND compared ->> 'kind' = 'c' -- The relation of a composite type is a part of that type.
+                THEN slipstream.is_independent('pg_type', (SELECT reltype FROM pg_class c WHERE c.oid = o.oid))
+            ELSE slipstream.is_independent(catalog, oid) END,
         'deparsed', CASE WHEN catalog = 'pg_attrdef'::regclass AND copied IS NOT NULL THEN slipstream.deparse_default(oid, sub::integer) END,
         'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
     FROM (
