@@ -34,16 +34,8 @@ func mayReadSequence(found statementEffects) bool {
 	return found&readsSequence != 0 || found&namesSequenceColumn != 0 && found&(namesSequence|computesSQL) != 0
 }
 
-// wholeRelationPrefixes are the words that precede the name in a query of all columns of one relation.
-var wholeRelationPrefixes = [][]statement.TokenHash{
-	statement.AppendWords(nil, "SELECT * FROM"), statement.AppendWords(nil, "SELECT * FROM public."),
-	statement.AppendWords(nil, "TABLE"), statement.AppendWords(nil, "TABLE public."),
-}
-
 func (i *effectIndex) selectsWholeSequence(words []statement.TokenHash) bool {
-	return slices.ContainsFunc(wholeRelationPrefixes, func(prefix []statement.TokenHash) bool {
-		return len(words) > len(prefix) && slices.Equal(words[:len(prefix)], prefix) && i.byWord[words[len(prefix)]]&namesSequence != 0
-	})
+	return slices.ContainsFunc(words, func(mark statement.TokenHash) bool { return i.byWord[mark.ToWholeSequence()]&namesSequence != 0 })
 }
 
 // queueSequenceValues leaves a failure of the copy to the store, because the statement may read no sequence after all.

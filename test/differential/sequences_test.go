@@ -18,6 +18,7 @@ func TestSequenceValuesEqualTheStandbys(t *testing.T) {
 		e := startEpisode(t, source, 0)
 		e.execSince(14, `CREATE TABLE item (id serial PRIMARY KEY); INSERT INTO item SELECT FROM generate_series(1, 50);
 			CREATE SEQUENCE "Order number" INCREMENT -3 CACHE 10; CREATE SEQUENCE cycle MAXVALUE 5 CYCLE; CREATE SEQUENCE unused START 7;
+			CREATE SEQUENCE sales.counter; CREATE TABLE sales.invoice_line_adjustment_approvals (id serial PRIMARY KEY);
 			CREATE SEQUENCE hidden_seq; REVOKE ALL ON hidden_seq FROM role_1; CREATE VIEW progress AS TABLE "Order number";
 			CREATE FUNCTION get_progress() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT last_value FROM cycle); END'`)
 		e.execSince(15, "CREATE UNLOGGED TABLE cache (id serial PRIMARY KEY)")
@@ -25,6 +26,7 @@ func TestSequenceValuesEqualTheStandbys(t *testing.T) {
 		e.addReplica()
 		queries := []string{
 			"TABLE item_id_seq", `SELECT last_value, is_called FROM "Order number"`, "SELECT last_value, log_cnt, is_called FROM unused",
+			"SELECT * FROM sales.counter", `TABLE "public"."Order number"`, "SELECT * FROM sales.invoice_line_adjustment_approvals_id_seq",
 			"TABLE progress", "SELECT * FROM cycle", "SELECT get_progress()", "SELECT pg_sequence_last_value('item_id_seq'), pg_sequence_last_value('unused')",
 			"SELECT * FROM pg_sequences WHERE schemaname = 'public'", "SELECT count(*) FROM item; SELECT last_value FROM item_id_seq",
 			"SELECT query_to_xml(format('SELECT last_value FROM %I', 'cyc' || 'le'), true, true, '')",
@@ -60,6 +62,8 @@ func TestSequenceValueIsNeverBelowAVisibleRow(t *testing.T) {
 	t.Parallel()
 	e := startEpisode(t, "", 0)
 	e.execSince(14, "CREATE TABLE item (id bigserial PRIMARY KEY); CREATE SEQUENCE other_seq")
+	e.execSince(14, "CREATE TABLE invoice_line_adjustment_approvals (id serial PRIMARY KEY)")
+	e.execSince(14, "INSERT INTO invoice_line_adjustment_approvals DEFAULT VALUES")
 	e.addRelay()
 	e.addReplica()
 	replica := e.cluster.ConnectReplicaWithLongWait(t, 0)
@@ -89,6 +93,13 @@ func TestSequenceValueIsNeverBelowAVisibleRow(t *testing.T) {
 	})
 	close(isDone)
 	testsupport.RequireNoError(t, writers.Wait())
+
+	// A table's name can share the word of its sequence's. The gateway sets this parameter after a copy.
+	tag, err := replica.Exec(t.Context(), `SELECT * FROM invoice_line_adjustment_approvals
+		WHERE current_setting('slipstream_store.unread_sequences', true) <> ''`)
+	if err != nil || tag.RowsAffected() != 0 {
+		t.Errorf("a read of a table has copied the sequences, or failed: %v", err)
+	}
 
 	// A lock on the primary costs only its sequence. The statement is prepared by now.
 	expectRefusal := func(reason string) {

@@ -28,6 +28,9 @@ func (w TokenHash) ToType() TokenHash { return w ^ 0x33333333 }
 // ToConstant returns the mark of a text in which w may be part of a string constant.
 func (w TokenHash) ToConstant() TokenHash { return w ^ 0x0f0f0f0f }
 
+// ToWholeSequence returns the mark of a text that may select all columns of a sequence whose name starts with w. It is its own inverse.
+func (w TokenHash) ToWholeSequence() TokenHash { return w ^ 0x00ff00ff }
+
 const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
 
 // HashLeadingRun returns the hash and the size of the run of ASCII letters, digits and underscores with which text starts.
@@ -45,6 +48,8 @@ var (
 	castWord, _    = HashLeadingRun("cast")
 	declareWord, _ = HashLeadingRun("declare")
 	beginWord, _   = HashLeadingRun("begin")
+	fromWord, _    = HashLeadingRun("from")
+	tableWord, _   = HashLeadingRun("table")
 
 	typeSuffixPattern = regexp.MustCompile(`^(?i)%\s*((row)?type\b|/\*|--)`)
 )
@@ -54,6 +59,7 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 	var previous TokenHash
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
+	var startsWholeRelation, isWholeRelation bool // They refer to the name after "* FROM" or "TABLE".
 	var hasSymbol [len(markedSymbols)]bool
 	var declaredTypes []TokenHash // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
@@ -74,7 +80,14 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 		}
 		if separator != '.' {
 			followsCastOperator, followsAs = separator == ':' && isDoubleColon, previous == asWord
+			isWholeRelation = startsWholeRelation
 		}
+		// A table whose name fills the hash has the same word as the sequence of its serial column.
+		if isWholeRelation && !strings.HasPrefix(strings.TrimPrefix(text[index+size:], `"`), ".") &&
+			(size < maxWordSize || strings.Contains(strings.ToLower(text[index:index+size]), "_seq")) {
+			words = append(words, word.ToWholeSequence())
+		}
+		startsWholeRelation = word == fromWord && separator == '*' || word == tableWord
 		index += size
 		switch rest := strings.TrimLeft(text[index:], "\" \t\r\n"); {
 		case strings.HasPrefix(rest, "%") && typeSuffixPattern.MatchString(rest): // table%ROWTYPE or table.column%TYPE

@@ -19,8 +19,9 @@ A sequence that has moved back, as after `TRUNCATE ... RESTART IDENTITY`, is wri
 
 The gateway decides from a statement's words whether to copy, and the store refuses the read if it has not. A wrong guess therefore costs time or gives an error, never an old value.
 A sequence's name alone was too wide a test: the first word of `"Order number"` is in every `ORDER BY`.
+Words are hashed to 32 characters, so a table with a longer name has its sequence's word, and each `SELECT *` of it read all sequences on the primary. Such a name now counts only if it has `_seq`.
 
-A read of one of four sequences took 11 to 20 ms on a busy machine. The time grows with the number of sequences, which was not measured.
+A read of one of four sequences took 11 to 20 ms on a busy machine. One of 1,000 took about 115 ms more than `SELECT 1`, and a dump of their values 0.6 s on 18 and 1.4 s on 15.
 
 ## If reads must work without the primary
 
