@@ -19,7 +19,7 @@ import (
 
 // PrimaryReader answers what the change log does not carry. Its methods may be called concurrently.
 type PrimaryReader interface {
-	// ListDumpOmissions returns the second argument of slipstream.check_schema_dump, in hexadecimal.
+	// ListDumpOmissions returns the value of slipstream_store.dump_omissions, which slipstream.check_schema_dump reads.
 	ListDumpOmissions(ctx context.Context) (string, error)
 	// CopySequences gives the store's sequences values that the primary has had since the call began.
 	// It returns a reason in ASCII for each one that has received none, by its OID in the store.
@@ -43,9 +43,36 @@ var dumpEdits = []struct{ marker, original, replacement string }{
 	{" AS owning_tab", "tc.reloptions AS", "NULL AS"},
 	// pg_dump then queries the defaults of every table whose definition it dumps. It may have no other query that a dump of data lacks.
 	{"a.attisdropped,", "a.atthasdef,", "true AS atthasdef,"},
+	// See schemaProbeSQL. The first form is that of pg_dump 14.
+	{typesQueryMarker, " t.typtype, t.typisdefined", fmt.Sprintf(schemaProbeSQL, "t") + "t.typisdefined"},
+	{typesQueryMarker, " typtype, typisdefined", fmt.Sprintf(schemaProbeSQL, "pg_type") + "typisdefined"},
+	// With --create and in an archive, pg_dump writes the definition of the database.
+	{databaseQueryMarker, "shobj_description(oid, 'pg_database')", "slipstream.get_primary_dump_field('database') ->> 'description'"},
+	{databaseQueryMarker, "SELECT tableoid, ", "SELECT 'pg_database'::regclass::oid AS tableoid, "},
+	{databaseQueryMarker, "FROM pg_database ", "FROM slipstream.list_dumped_databases() "},
+	{"setconfig", "FROM pg_db_role_setting", "FROM slipstream.list_dumped_settings()"},
 }
 
-const defaultsQueryMarker = " AS adsrc"
+// schemaProbeSQL presents one array type of each schema that has a table as a domain. pg_dump writes nothing for an array type,
+// but it queries a domain's constraints if it dumps the schema's objects. So tables without that query mean --table.
+// The queries of the options' patterns cannot tell, because --exclude-table and --exclude-table-data send the same one.
+const schemaProbeSQL = ` CASE WHEN %[1]s.oid IN (
+	SELECT DISTINCT ON (r.typnamespace) r.typarray FROM pg_catalog.pg_type r JOIN pg_catalog.pg_class c ON c.oid = r.typrelid
+	WHERE c.oid >= 16384 AND c.relkind <> 'c' AND r.typarray <> 0 AND (c.tableoid, c.oid) NOT IN (
+		SELECT classid, objid FROM ONLY pg_catalog.pg_depend WHERE deptype = 'e')) THEN 'd' ELSE %[1]s.typtype END AS typtype, `
+
+// initialPrivilegesPattern matches the uses of pg_init_privs, which pg_dump 14 joins in many queries.
+var initialPrivilegesPattern = regexp.MustCompile(`(FROM|JOIN) pg_init_privs\b`)
+
+// standaloneScope stands for the objects that belong to no relation, among the OIDs that slipstream.check_schema_dump takes.
+const standaloneScope = "0"
+
+const (
+	defaultsQueryMarker          = " AS adsrc"
+	typesQueryMarker             = " AS isarray"
+	domainConstraintsQueryMarker = "WHERE contypid = "
+	databaseQueryMarker          = "pg_encoding_to_char(encoding) AS encoding"
+)
 
 // schemaDumpMarkers occur only in the queries for the definitions of objects.
 var schemaDumpMarkers = []string{
@@ -58,8 +85,30 @@ var dumpedTablesPattern = regexp.MustCompile(`'\{?([0-9,]+)\}?'::pg_catalog\.oid
 // dumpState belongs to the transaction of a pg_dump.
 type dumpState struct {
 	block *block
-	// omissions is the result of ListDumpOmissions, or empty before the first query of a definition.
-	omissions string
+	// hasAskedPrimary is set by the first query that needs ListDumpOmissions, and hasPrimaryAnswer if that has succeeded.
+	hasAskedPrimary, hasPrimaryAnswer bool
+	// isSchemaDump is set by the first query of a definition.
+	isSchemaDump bool
+	// skipsSchemas is set from the query with schemaProbeSQL until pg_dump reacts to it.
+	skipsSchemas bool
+}
+
+// findUncheckedScopes returns the parts of the dump that an edited query reveals, for slipstream.check_schema_dump.
+func (d *dumpState) findUncheckedScopes(sql string) (scopes []string) {
+	if strings.Contains(sql, typesQueryMarker) {
+		d.skipsSchemas = strings.Contains(sql, "END AS typtype")
+	} else if strings.Contains(sql, domainConstraintsQueryMarker) {
+		d.skipsSchemas = false
+	}
+	if match := dumpedTablesPattern.FindStringSubmatch(sql); match != nil && strings.Contains(sql, defaultsQueryMarker) {
+		if scopes = []string{match[1]}; !d.isSchemaDump && !d.skipsSchemas {
+			scopes = append(scopes, standaloneScope)
+		}
+	} else if !d.isSchemaDump && slices.ContainsFunc(schemaDumpMarkers, func(marker string) bool { return strings.Contains(sql, marker) }) {
+		scopes = []string{standaloneScope}
+	}
+	d.isSchemaDump = d.isSchemaDump || scopes != nil
+	return scopes
 }
 
 // prepareDumpStatement edits a simple query if it is pg_dump's. It queues what has to precede the query, and reports false after a failure.
@@ -70,42 +119,47 @@ func (s *session) prepareDumpStatement(next *statement.Statement) bool {
 	} else if s.dump.block == nil || s.dump.block != s.block.Load() {
 		s.dump = dumpState{}
 		return true
+	} else if isUserObjectQuery(next.Text) {
+		return true
 	}
 	for _, edit := range dumpEdits {
 		if strings.Contains(next.Text, edit.marker) {
 			next.Text = strings.Replace(next.Text, edit.original, edit.replacement, 1)
 		}
 	}
-	var tableOIDs string
-	if match := dumpedTablesPattern.FindStringSubmatch(next.Text); match != nil && strings.Contains(next.Text, defaultsQueryMarker) {
-		tableOIDs = match[1]
-	} else if s.dump.omissions != "" || !isSchemaDumpQuery(next.Text) {
-		return true
-	}
-	if s.dump.omissions == "" && !s.loadDumpOmissions() {
+	next.Text = initialPrivilegesPattern.ReplaceAllString(next.Text, "$1 slipstream.list_dumped_initial_privileges()")
+	scopes := s.dump.findUncheckedScopes(next.Text)
+	if (scopes != nil || strings.Contains(next.Text, databaseQueryMarker)) && !s.dump.hasAskedPrimary && !s.queueDumpOmissions() {
 		return false
 	}
-	sql := fmt.Sprintf("SELECT slipstream.check_schema_dump('{%s}', %s)", tableOIDs, sqltext.QuoteLiteral(`\x`+s.dump.omissions))
-	s.backend.queueCommand(command{sql: sql}, responseDiscard)
+	if scopes == nil {
+		return true
+	} else if !s.dump.hasPrimaryAnswer {
+		return s.check(convertError(pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState,
+			"a replica cannot tell whether a schema dump would be complete, because the primary does not answer; its log has the error")))
+	}
+	s.backend.queueCommand(command{sql: fmt.Sprintf("SELECT slipstream.check_schema_dump('{%s}')", strings.Join(scopes, ","))}, responseDiscard)
 	return true
 }
 
-// isSchemaDumpQuery ignores the statements that name a user's table or column.
-func isSchemaDumpQuery(sql string) bool {
-	if strings.HasPrefix(sql, "COPY ") || strings.HasPrefix(sql, "LOCK ") || strings.HasPrefix(sql, "DECLARE ") ||
-		strings.HasPrefix(sql, "SELECT last_value") {
-		return false
-	}
-	return slices.ContainsFunc(schemaDumpMarkers, func(marker string) bool { return strings.Contains(sql, marker) })
+// isUserObjectQuery reports whether sql names a user's table or column, which could contain a marker.
+func isUserObjectQuery(sql string) bool {
+	return strings.HasPrefix(sql, "COPY ") || strings.HasPrefix(sql, "LOCK ") || strings.HasPrefix(sql, "DECLARE ") ||
+		strings.HasPrefix(sql, "SELECT last_value")
 }
 
-func (s *session) loadDumpOmissions() bool {
-	err := s.runWait(func(ctx context.Context) (err error) {
-		if s.dump.omissions, err = s.server.config.Primary.ListDumpOmissions(ctx); err != nil && ctx.Err() == nil {
-			return pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState,
-				"a replica cannot tell whether a schema dump would be complete, because the primary does not answer; its log has the error")
-		}
+// queueDumpOmissions fails only if the statement is canceled, because a dump of data does not need the primary's answer.
+func (s *session) queueDumpOmissions() bool {
+	var omissions string
+	if err := s.runWait(func(ctx context.Context) (err error) {
+		omissions, err = s.server.config.Primary.ListDumpOmissions(ctx)
+		s.dump.hasAskedPrimary, s.dump.hasPrimaryAnswer = true, err == nil
 		return context.Cause(ctx)
-	})
-	return err == nil || s.check(convertError(err))
+	}); err != nil {
+		return s.check(convertError(err))
+	}
+	if s.dump.hasPrimaryAnswer {
+		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_store.dump_omissions = " + sqltext.QuoteLiteral(omissions)}, responseDiscard)
+	}
+	return true
 }

@@ -77,7 +77,14 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 			t.Errorf("after %s\npg_dump %s failed: %s", e.script[len(e.script)-1], arguments, message)
 		}
 	}
-	expectEqual("--schema-only")
+	expectRefusal := func(reason string, arguments ...string) {
+		t.Helper()
+		if message := e.compareDumps(arguments...); !strings.Contains(message, dumpRefusal) || !strings.Contains(message, reason) {
+			t.Errorf("after %s, pg_dump %s gave %q, expected a refusal with %q", e.script[len(e.script)-1], arguments, message, reason)
+		}
+	}
+	expectEqual("--schema-only", "--quote-all-identifiers")
+	expectEqual("--create") // An archive has the same definition of the database.
 	// Each change makes a dump of the table plain incomplete.
 	for _, step := range []struct{ change, undo, reason string }{
 		{"CREATE TRIGGER audit BEFORE INSERT ON plain FOR EACH ROW EXECUTE FUNCTION react()", "DROP TRIGGER audit ON plain", "trigger"},
@@ -87,26 +94,47 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 		{"ALTER TABLE plain SET (fillfactor = 50)", "ALTER TABLE plain RESET (fillfactor)", "storage parameters"},
 		{"CREATE RULE keep AS ON DELETE TO plain DO INSTEAD NOTHING", "DROP RULE keep ON plain", "rule keep"},
 		{"COMMENT ON CONSTRAINT plain_pkey ON plain IS 'The key'", "COMMENT ON CONSTRAINT plain_pkey ON plain IS NULL", "comment"},
-		{"COMMENT ON FUNCTION get_one IS 'One'", "COMMENT ON FUNCTION get_one IS NULL", "comment on function"},
-		{"ALTER DOMAIN label SET DEFAULT 'none'", "ALTER DOMAIN label DROP DEFAULT", "default of type"},
-		{"CREATE PUBLICATION exported", "DROP PUBLICATION exported", "publication exported"},
-		{"ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO role_1", "ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM role_1", "default acl"},
+		{"ALTER INDEX plain_pkey DEPENDS ON EXTENSION citext", "ALTER INDEX plain_pkey NO DEPENDS ON EXTENSION citext", "DEPENDS ON"},
+		{"ALTER EXTENSION citext ADD TABLE plain", "ALTER EXTENSION citext DROP TABLE plain", "membership"},
 	} {
 		e.execSince(14, step.change)
 		e.waitForServers()
-		for _, arguments := range [][]string{{}, {"--schema-only", "--no-acl", "--table=plain"}} {
-			if message := e.compareDumps(arguments...); !strings.Contains(message, dumpRefusal) || !strings.Contains(message, step.reason) {
-				t.Errorf("after %s, pg_dump %s gave %q, expected a refusal with %q", step.change, arguments, message, step.reason)
-			}
-		}
+		expectRefusal(step.reason)
+		expectRefusal(step.reason, "--schema-only", "--no-acl", "--table=plain")
 		if step.reason == "trigger" {
 			expectEqual("--data-only")
 			expectEqual("--schema-only", "--table=customer")
 		}
 		e.execSince(14, step.undo)
 	}
+	// These belong to no table.
+	for _, step := range []struct{ change, undo, reason string }{
+		{"COMMENT ON FUNCTION get_one IS 'One'", "COMMENT ON FUNCTION get_one IS NULL", "comment on function"},
+		{"ALTER DOMAIN label SET DEFAULT 'none'", "ALTER DOMAIN label DROP DEFAULT", "default of type"},
+		{"CREATE PUBLICATION exported FOR TABLE plain", "DROP PUBLICATION exported", "publication exported"},
+		{"ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO role_1", "ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM role_1", "default acl"},
+		{"CREATE TYPE secret AS ENUM (); REVOKE USAGE ON TYPE secret FROM PUBLIC", "DROP TYPE secret", "privileges on type"},
+		{"ALTER FUNCTION get_one DEPENDS ON EXTENSION citext", "ALTER FUNCTION get_one NO DEPENDS ON EXTENSION citext", "DEPENDS ON"},
+		{"CREATE EXTENSION hstore; COMMENT ON EXTENSION hstore IS 'Pairs'", "DROP EXTENSION hstore", "comment on extension"},
+		{"CREATE EXTENSION hstore; REVOKE EXECUTE ON FUNCTION akeys FROM PUBLIC", "DROP EXTENSION hstore", "privileges on function"},
+		{"GRANT EXECUTE ON FUNCTION pg_ls_dir(text) TO role_1", "REVOKE EXECUTE ON FUNCTION pg_ls_dir(text) FROM role_1", "pg_ls_dir"},
+	} {
+		e.execSince(14, step.change)
+		e.waitForServers()
+		expectRefusal(step.reason)
+		expectEqual("--table=plain", "--table=customer")
+		if step.reason == "comment on function" { // pg_dump sends the same query for the patterns of all these options.
+			expectRefusal(step.reason, "--exclude-table=customer")
+			expectRefusal(step.reason, "--schema=public", "--exclude-table-data=public.*")
+		}
+		e.execSince(14, step.undo)
+	}
+	e.execSince(14, fmt.Sprintf(`ALTER DATABASE %[1]s SET search_path = public, "it's"; ALTER ROLE role_1 IN DATABASE %[1]s SET work_mem = '5MB';
+		COMMENT ON DATABASE %[1]s IS 'Sales'; ALTER DATABASE %[1]s CONNECTION LIMIT 90;
+		REVOKE CONNECT ON DATABASE %[1]s FROM PUBLIC; GRANT CONNECT, CREATE ON DATABASE %[1]s TO role_1, role_2;
+		CREATE EXTENSION pg_buffercache`, e.writer.Config().Database)) // Its script changes privileges.
 	e.waitForServers()
-	expectEqual()
+	expectEqual("--create")
 
 	// A dump of data has the rows of no materialized view, foreign table or unlogged table.
 	e.execSince(14, `CREATE MATERIALIZED VIEW archive.summary AS SELECT count(*) FROM customer;
@@ -119,6 +147,18 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 	}
 	if message := e.compareDumps("--schema-only", "--schema=archive"); !strings.Contains(message, dumpRefusal) {
 		t.Errorf("a dump of a materialized view gave %q", message)
+	}
+
+	// An archive has the definition of the database, but one of data does not need the primary for it.
+	e.execSince(14, "ALTER ROLE postgres SET slipstream.max_staleness = '1h'")
+	e.waitForServers()
+	e.cluster.Primary.Kill()
+	replica := e.newReader(e.cluster.Replicas[0].DSN(), "postgres")
+	if message, isSuccess := e.runDump(replica, "--data-only", "--format=custom", "--table=plain"); !isSuccess {
+		t.Errorf("a dump of data without the primary failed: %s", message)
+	}
+	if message, isSuccess := e.runDump(replica, "--table=plain"); isSuccess || !strings.Contains(message, "the primary does not answer") {
+		t.Errorf("a schema dump without the primary gave %q", message)
 	}
 }
 

@@ -18,10 +18,30 @@ The same edits give a dump of data the primary's `relkind` and `relpersistence`,
 What a dump would lack is mostly unknown to the store: a comment on a function, default privileges, an event trigger. Capturing those would cost every DDL command or every probe, and some fire no event trigger.
 So the replica asks the primary once for each schema dump. The query lists the kinds that a store reproduces, and counts everything else. Triggers, `CHECK` constraints and indexes are also checked in the dump's own snapshot.
 
+## Recognizing `--table`
+
+At first one comment on a function also refused the dump of one table.
+
+| Option | Verdict |
+|---|---|
+| Look for the query of the option's pattern | `--exclude-table` and `--exclude-table-data` send the same query. |
+| Prove it from a table that no pattern matches and that is not dumped | It needs the patterns' results, and fails for `--table='sales.*'`. |
+| Present one array type of each schema as a domain | Chosen. `pg_dump` writes nothing for it, and queries its constraints exactly if it dumps that schema's objects. If the edit does not match, the dump counts as a whole one. |
+
+## Dumps that succeeded and differed
+
+A comparison with standbys of 15 and 18 over about 80 schemas and options found these. Each came from an object that the store has in its own form.
+
+| Difference | Rule |
+|---|---|
+| Each archive, and `--create`, had about 100 settings of the role `slipstream_store`, and lacked the database's comment and connection limit. | The database's definition comes from the primary's answer. Refusing it instead would refuse every archive of a database with a `GRANT CONNECT`. |
+| With `pg_stat_statements`, `dblink` or `pg_buffercache`, it had grants to the replica's own roles. | The present privileges of extensions' objects count as their initial ones, and a change on the primary is an omission. |
+| Grants on types and built-in objects, `DEPENDS ON EXTENSION`, an extension's comment and its added members | They are omissions. |
+
 ## Limits
 
 - An omission that the primary has removed since the dump's snapshot is not seen, unless it is one of those three.
-- An omission that belongs to no table refuses every schema dump, also one with `--table`. The queries do not reveal which other objects are selected.
+- An omission that belongs to no table refuses every schema dump without `--table`, also one whose `--schema` leaves it out.
 - `--section=data` reads the definitions, and so counts as a schema dump.
 - A dump without tables, functions and types is recognized only by its query of column privileges.
 

@@ -1,5 +1,6 @@
--- What pg_dump writes for the primary and not for a store, as a JSON array in hexadecimal. A replica runs this query for each schema dump.
--- "table" is the relation whose dump lacks the object, or 0 if any dump can. The query lists what a store reproduces, so a new kind counts.
+-- What pg_dump writes for the primary and not for a store, as JSON in hexadecimal. A replica runs this query for each schema dump.
+-- "table" is the relation whose dump lacks the object, or 0 if it belongs to none. The query lists what a store reproduces, so a new kind counts.
+-- "database" and "settings" replace the store's rows of pg_database and pg_db_role_setting.
 WITH member AS MATERIALIZED (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
 namespace AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|(information_schema|slipstream)$)'),
 relation AS MATERIALIZED (SELECT * FROM pg_class c WHERE relnamespace IN (TABLE namespace) AND (tableoid, oid) NOT IN (TABLE member)),
@@ -58,12 +59,29 @@ omitted(table_oid, catalog, oid, number, part) AS (
         LEFT JOIN pg_namespace n ON (n.tableoid, n.oid) = (catalog, o.oid)
     UNION ALL SELECT 0, tableoid, oid, 0, 'the comment on ' FROM pg_namespace
     WHERE oid = 2200 AND obj_description(oid, 'pg_namespace') IS DISTINCT FROM 'standard public schema'
-    UNION ALL SELECT 0, classoid, objoid, objsubid, 'the security label of ' FROM pg_seclabel
-    UNION ALL SELECT 0, 'pg_database'::regclass, d.oid, 0, CASE
-        WHEN EXISTS (SELECT FROM pg_db_role_setting WHERE setdatabase = d.oid) THEN 'the settings of '
-        WHEN EXISTS (SELECT FROM pg_subscription WHERE subdbid = d.oid) THEN 'the subscriptions of ' END
+    UNION ALL SELECT 0, e.tableoid, e.oid, 0, 'the comment on ' FROM pg_extension e LEFT JOIN pg_available_extensions() ON name = extname
+    WHERE e.oid >= 16384 AND obj_description(e.oid, 'pg_extension') IS DISTINCT FROM comment
+    UNION ALL SELECT coalesce((SELECT indrelid FROM pg_index WHERE classid = 'pg_class'::regclass AND indexrelid = objid), 0),
+        classid, objid, 0, 'DEPENDS ON EXTENSION of ' FROM pg_depend WHERE deptype = 'x'
+    -- A store's dump has no privileges on the objects that initdb or an extension has created.
+    UNION ALL SELECT unnest(ARRAY[0, CASE catalog WHEN 'pg_class'::regclass THEN o.oid ELSE 0 END]), catalog, o.oid, 0, 'the privileges on ' FROM (
+        SELECT tableoid, oid, pronamespace, proacl FROM pg_proc UNION ALL SELECT tableoid, oid, typnamespace, typacl FROM pg_type
+        UNION ALL SELECT tableoid, oid, relnamespace, relacl FROM pg_class UNION ALL SELECT tableoid, oid, oid, nspacl FROM pg_namespace) o(catalog, oid, schema_oid, acl)
+    LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (catalog, o.oid, 0)
+    WHERE acl IS NOT NULL AND (schema_oid = 11 OR (catalog, o.oid) IN (TABLE member)) AND acl IS DISTINCT FROM initprivs
+    UNION ALL SELECT CASE classoid WHEN 'pg_class'::regclass THEN objoid ELSE 0 END, classoid, objoid, objsubid, 'the security label of '
+    FROM pg_seclabel
+    UNION ALL SELECT 0, d.tableoid, d.oid, 0, CASE
+        WHEN EXISTS (SELECT FROM pg_subscription WHERE subdbid = d.oid) THEN 'the subscriptions of '
+        WHEN EXISTS (SELECT FROM pg_shseclabel WHERE (classoid, objoid) = (d.tableoid, d.oid)) THEN 'the security label of '
+        WHEN dattablespace <> 1663 THEN 'the tablespace of ' END
     FROM pg_database d WHERE datname = current_database())
-SELECT encode(convert_to(coalesce(jsonb_agg(jsonb_build_object('table', table_oid::bigint,
-    'part', concat(part, (pg_identify_object(catalog, oid, number)).type, ' ', (pg_identify_object(catalog, oid, number)).identity))), '[]')::text,
-    getdatabaseencoding()), 'hex')
-FROM (SELECT DISTINCT ON (table_oid) * FROM omitted WHERE part IS NOT NULL ORDER BY table_oid, catalog, oid) first_omitted
+SELECT encode(convert_to(jsonb_build_object(
+    'omissions', (SELECT jsonb_agg(jsonb_build_object('table', table_oid::bigint, 'part', concat(part, identified.type, ' ', identity)))
+        FROM (SELECT DISTINCT ON (table_oid) * FROM omitted WHERE part IS NOT NULL ORDER BY table_oid, catalog, oid) first_omitted,
+            pg_identify_object(catalog, oid, number) identified),
+    'database', jsonb_build_object('datacl', datacl, 'datconnlimit', datconnlimit, 'datistemplate', datistemplate,
+        'description', shobj_description(d.oid, 'pg_database')),
+    'settings', (SELECT jsonb_agg(jsonb_build_object('setrole', setrole::regrole, 'setconfig', setconfig))
+        FROM pg_db_role_setting WHERE setdatabase = d.oid))::text, getdatabaseencoding()), 'hex')
+FROM pg_database d WHERE datname = current_database()
