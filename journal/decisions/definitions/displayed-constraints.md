@@ -48,6 +48,10 @@ One run each, on PostgreSQL 18 and three shared CPUs. Each case is one transacti
 
 Each command describes all constraints of its table, as it does all indexes, so a loop on one table is quadratic in their number.
 
+A later profile against bbbd2b3, with `track_functions`, gave 20 to 39% more CPU time on the primary for the first case and 33 to 90% for the second, in two runs on shared CPUs.
+The functions that describe constraints added about 0.9 ms to each command. The second `check_eligibility`, which `inspect_replica_identities` calls, and `list_managed_relations` added 0.9 to 1.3 ms.
+Removing either needs a rule for the commands that cannot change its result, so both remain.
+
 ## Not done
 
 Exclusion constraints, `relkind` of materialized views, and comments on other objects than relations and columns. Triggers could be rows of a child too, but `pg_get_triggerdef` would need their parsed conditions, so `pg_trigger` is refused instead.
