@@ -5,6 +5,7 @@ import (
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
 )
 
 const (
@@ -25,6 +26,7 @@ type preparedStatement struct {
 	// source is the Parse or Query message that created the statement, if the client is a router.
 	source    string
 	signature signature
+	settings  routerlink.Settings
 }
 
 func (p *preparedStatement) getSize() int {

@@ -191,10 +191,8 @@ func (s *session) applyFindings() {
 				}
 			}
 		}
-		for name := range found.AssignedNames {
-			if s.router.isActive() {
-				s.router.noteName(name)
-			}
+		if s.router.isActive() {
+			s.router.noteTracedCommands(found)
 		}
 		s.applyAssignments(found.Assignments)
 		if found.ResetsIsolation && s.checksSnapshot {

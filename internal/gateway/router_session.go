@@ -27,7 +27,7 @@ type routerSession struct {
 	permits       chan struct{}
 	// hasExternalState is set once a statement may have run dblink, or a function may have changed the prepared statements.
 	hasExternalState bool
-	// hasUnknownStatements is set once EXECUTE may have changed the prepared statements.
+	// hasUnknownStatements is set once EXECUTE or computed SQL may have changed the prepared statements.
 	hasUnknownStatements bool
 	// statementsWithoutSource holds the names of the prepared statements whose text is unknown.
 	statementsWithoutSource map[string]bool
@@ -181,6 +181,7 @@ func (s *session) reportToRouter() {
 	}
 	report := routerlink.Report{Failure: s.classifyFailure(), HasReadCatalog: r.hasReadCatalog, HasReadTypes: r.hasReadTypes}
 	r.lacksSnapshot, r.hasReadCatalog, r.hasReadTypes = false, false, false
+	r.hasLocalSettings = r.hasLocalSettings && s.transaction.isExplicit
 	if r.hasChangedSettings && !s.transaction.isExplicit {
 		s.exportSettings(&report)
 	}
@@ -188,7 +189,7 @@ func (s *session) reportToRouter() {
 		changed := routerlink.StatementChange{Name: name}
 		delete(r.statementsWithoutSource, name)
 		if prepared := s.statements.entries[name]; prepared != nil {
-			changed.Signature = prepared.signature.getHash()
+			changed.Signature, changed.Settings = prepared.signature.getHash(), prepared.settings
 			if changed.Source = prepared.source; changed.Source == "" {
 				addToSet(&r.statementsWithoutSource, name)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire/routerlink"
 )
@@ -24,6 +25,10 @@ const maxPlaceholderCount = 1024
 type settingChanges struct {
 	// hasChangedSettings is set from a statement that may change a setting or create a placeholder to the next export.
 	hasChangedSettings bool
+	// hasLocalSettings is set from an assignment of a built-in parameter to the end of its transaction.
+	hasLocalSettings bool
+	// analysisSettings is that part of the last export.
+	analysisSettings routerlink.Settings
 	// hasUnreportedCommit is set if such a change has been committed.
 	hasUnreportedCommit bool
 	// hasUnknownPlaceholder is set once a SET command may have assigned a custom parameter whose name is unknown.
@@ -42,7 +47,9 @@ func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
 	for _, assignment := range assignments {
 		c.hasChangedSettings = c.hasChangedSettings || !assignment.IsLocal || !assignment.Name.IsKnown
 		if assignment.Name.IsKnown {
-			c.noteName(statement.LowerASCII(assignment.Name.Value))
+			name := statement.LowerASCII(assignment.Name.Value)
+			c.hasLocalSettings = c.hasLocalSettings || !strings.Contains(name, ".")
+			c.noteName(name)
 		}
 	}
 }
@@ -101,6 +108,18 @@ func (s *session) noteHiddenAssignments(query *statement.Statement, found statem
 	return !s.hasError
 }
 
+// noteTracedCommands covers the commands of computed SQL, whose text only the trace shows.
+func (r *routerSession) noteTracedCommands(found *plantrace.Findings) {
+	for name := range found.AssignedNames {
+		r.noteName(name)
+	}
+	if r.hasComputedSQL && (found.PreparesStatement || found.CommandWords[deallocateWord]) {
+		r.hasUnknownStatements = true
+	}
+}
+
+var deallocateWord = getNameWord("deallocate")
+
 var setWord, setConfigWord = statement.AppendWords(nil, "set")[0], statement.AppendWords(nil, "set_config")[0]
 
 func countWord(words []statement.TokenHash, counted statement.TokenHash) (count int) {
@@ -120,15 +139,7 @@ func (s *session) exportSettings(report *routerlink.Report) {
 	s.hasError = false
 	s.rollbackBlock()
 	var settings []routerlink.Setting
-	s.backend.queueCommand(command{sql: c.formatExportQuery()}, responseDiscard).consume = func(body []byte) {
-		columns := appendRowValues(nil, body)
-		value, _ := hex.DecodeString(columns[1])
-		setting := routerlink.Setting{Name: columns[0], Value: string(value),
-			IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}
-		if !isGatewaySetting(setting.Name) && (setting.Name != "session_authorization" || setting.Value != s.login.name) {
-			settings = append(settings, setting)
-		}
-	}
+	s.queueSettingsQuery(c.placeholders, func(setting routerlink.Setting) { settings = append(settings, setting) })
 	isExported := s.drain() && s.readSettings()
 	if s.fatalError != nil {
 		return
@@ -148,19 +159,41 @@ func (s *session) exportSettings(report *routerlink.Report) {
 			settings = append(settings, routerlink.Setting{Name: name, Value: value})
 		}
 	}
-	slices.SortFunc(settings, func(a, b routerlink.Setting) int { return strings.Compare(a.Name, b.Name) })
 	report.HasSettings, report.Settings = true, routerlink.EncodeSettings(settings)
-	report.MaxStaleness = routerlink.UnstatedStaleness
+	report.MaxStaleness, c.analysisSettings = routerlink.UnstatedStaleness, report.Settings.SelectAnalysisSettings()
 	if s.settings.values[0] != unstatedStaleness {
 		report.MaxStaleness = s.settings.requirement.MaxStaleness
 	}
 }
 
-// formatExportQuery needs no quoting, because of placeholderNamePattern.
-func (c *settingChanges) formatExportQuery() string {
-	names := slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(c.placeholders))
-	return "SELECT * FROM slipstream.list_session_settings('{" + strings.Join(names, ",") + "}', ARRAY[slipstream.current_setting('" +
-		strings.Join(names, "', true), slipstream.current_setting('") + "', true)])"
+// queueSettingsQuery reads the assigned settings, including placeholders. Their names need no quoting, because of placeholderNamePattern.
+func (s *session) queueSettingsQuery(placeholders map[string]bool, consume func(routerlink.Setting)) {
+	names := slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(placeholders))
+	s.backend.queueRowQuery("SELECT * FROM slipstream.list_session_settings('{"+strings.Join(names, ",")+"}', ARRAY[slipstream.current_setting('"+
+		strings.Join(names, "', true), slipstream.current_setting('")+"', true)])", func(columns []string) {
+		value, _ := hex.DecodeString(columns[1])
+		setting := routerlink.Setting{Name: columns[0], Value: string(value),
+			IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}
+		if !isGatewaySetting(setting.Name) && (setting.Name != "session_authorization" || setting.Value != s.login.name) {
+			consume(setting)
+		}
+	})
+}
+
+// recordAnalysisSettings follows the request that prepares a named statement. Only a query has taken a snapshot by then.
+func (s *session) recordAnalysisSettings(prepared *preparedStatement) {
+	c := &s.router.settingChanges
+	if prepared.Kind != statement.Query || !c.hasChangedSettings && !c.hasLocalSettings {
+		prepared.settings = c.analysisSettings
+		return
+	}
+	found := map[string]routerlink.Setting{}
+	s.queueSettingsQuery(nil, func(setting routerlink.Setting) {
+		if setting.AffectsAnalysis() {
+			found[setting.Name] = setting
+			prepared.settings = routerlink.EncodeSettings(slices.Collect(maps.Values(found)))
+		}
+	})
 }
 
 // routineSettings is what the database's routines can do to settings.

@@ -48,8 +48,12 @@ func (s *session) handleRoutedParse(message []byte) {
 	name := string(fields.ReadName())
 	previous := s.statements.entries[name]
 	s.handleMessage(message)
-	if prepared := s.statements.entries[name]; name != "" && !s.hasError && prepared != nil && prepared != previous &&
-		prepared.Kind == statement.Query && prepared.Command == statement.CommandOther && !containsAnyWord(prepared.Words, writeWords) {
+	prepared := s.statements.entries[name]
+	if name == "" || s.hasError || prepared == nil || prepared == previous {
+		return
+	}
+	s.recordAnalysisSettings(prepared)
+	if prepared.Kind == statement.Query && prepared.Command == statement.CommandOther && !containsAnyWord(prepared.Words, writeWords) {
 		s.backend.queue('D', responseDiscard, "S", name, pgwire.Terminator).describes = prepared
 	}
 }

@@ -21,6 +21,8 @@ func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed anal
 	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
 	if s.router.isActive() && prepare.Text != "" {
 		prepared.source = string(pgwire.AppendMessage(nil, 'Q', prepare.Text, pgwire.Terminator))
+		s.recordAnalysisSettings(prepared)
+		s.drain()
 	}
 	s.recordAnalysis(prepared, parsed, prepare.Definition, nil)
 	s.recordSQLStatement(prepare.Name, prepared)

@@ -31,22 +31,32 @@ func (s *session) restoreState() error {
 		defer func() { prefix = nil }()
 		return s.runHiddenRequest(append(prefix, messages...), len(prefix) > 0)
 	}
-	if c.state.settings != s.state.settings {
-		sql := formatSettingsQuery(c.state.settings.Value().Decode(), s.state.settings.Value().Decode())
-		if refusal, err := run(pgwire.AppendMessage(nil, 'Q', sql, pgwire.Terminator)); err != nil {
-			return err
-		} else if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
-			return &fault{kind: routing.FaultLost, cause: refusal}
-		} else if refusal != nil {
-			cause := convertError(refusal)
-			cause.Message = "terminating connection because its settings cannot be restored on another connection: " + cause.Message
-			return cause
+	assignSettings := func(target routerlink.Settings) (*replicaError, error) {
+		present := c.state.settings.Value()
+		if present == target {
+			return nil, nil
 		}
+		refusal, err := run(pgwire.AppendMessage(nil, 'Q', formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
+		if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
+			return nil, &fault{kind: routing.FaultLost, cause: refusal}
+		}
+		return refusal, err
 	}
 	for {
 		messages, names := s.formatStatementRequest()
 		if messages == nil {
-			return nil
+			refusal, err := assignSettings(s.state.settings.Value())
+			if refusal == nil {
+				return err
+			}
+			cause := convertError(refusal)
+			cause.Message = "terminating connection because its settings cannot be restored on another connection: " + cause.Message
+			return cause
+		}
+		if len(names) > 0 { // After a refusal they get other settings, and are dropped below.
+			if _, err := assignSettings(s.state.settings.Value().ReplaceAnalysisSettings(s.state.statements[names[0]].Value().Settings)); err != nil {
+				return err
+			}
 		}
 		previousCount := len(c.state.statements)
 		refusal, err := run(messages)
@@ -70,7 +80,7 @@ func (s *session) restoreState() error {
 }
 
 // formatStatementRequest returns the next request that brings the connection's statements closer to the session's, and
-// the names that it prepares. It returns nil once they are equal.
+// the names that it prepares, which all have the same Settings. It returns nil once they are equal.
 func (s *session) formatStatementRequest() (messages []byte, names []string) {
 	present, target := s.connection.state.statements, s.state.statements
 	for name, definition := range present {
@@ -82,13 +92,17 @@ func (s *session) formatStatementRequest() (messages []byte, names []string) {
 		return pgwire.AppendMessage(messages, 'S'), nil
 	}
 	var lastQueryName string
+	var settings routerlink.Settings
 	for name, definition := range target {
 		if present[name] == definition {
 			continue
 		}
 		if source := definition.Value().Source; source[0] == 'Q' {
 			lastQueryName = name
-		} else if messages, names = append(messages, source...), append(names, name); len(messages) >= maxRequestSize {
+		} else if len(names) == 0 || definition.Value().Settings == settings {
+			messages, names, settings = append(messages, source...), append(names, name), definition.Value().Settings
+		}
+		if len(messages) >= maxRequestSize {
 			break
 		}
 	}

@@ -16,6 +16,12 @@ const routineFixture = `
 	CREATE FUNCTION assign_region() RETURNS void LANGUAGE plpgsql AS $$BEGIN SET app.region = 'north'; END$$;
 	CREATE FUNCTION evaluate(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';
 	CREATE TABLE script AS SELECT 1 AS id, 'SET app.hidden = 1' AS sql;
+	INSERT INTO script VALUES (2, E'SELECT 1; set\nsession "App".Other to 2'), (3, 'SET /* = */ app . spaced = 3'), (4, 'SET work_mem = 77');
+	CREATE SCHEMA tenant;
+	CREATE TABLE tenant.secret AS SELECT 7 AS id;
+	CREATE ROLE entry LOGIN NOINHERIT PASSWORD 'secret' IN ROLE auditor;
+	GRANT USAGE ON SCHEMA tenant TO auditor;
+	GRANT SELECT ON tenant.secret TO auditor;
 	ALTER TABLE script ADD PRIMARY KEY (id);
 	GRANT SELECT ON script TO PUBLIC;`
 
@@ -25,7 +31,7 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 	startFleet(t, clustertest.Options{Fixture: routineFixture}, "--pool-size", "1").runInOrder(t,
 		namedTest{"settings", testSettingsFollow}, namedTest{"transactions", testOnlyCommittedSettingsFollow},
 		namedTest{"statements", testStatementsFollow}, namedTest{"unnamed statement", testUnnamedStatementFollows},
-		namedTest{"statement types", testStatementKeepsItsTypes},
+		namedTest{"statement types", testStatementKeepsItsTypes}, namedTest{"statement settings", testStatementKeepsItsSettings},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
 		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
 		namedTest{"full pool", testFullPool})
@@ -43,6 +49,9 @@ func testSettingsFollow(t *testing.T, f *fleet) {
 			"item 3"},
 		{"SELECT assign('app.argument', 'x')", "SELECT current_setting('app.argument', true)", "x"},
 		{"SELECT assign_region()", "SELECT current_setting('app.region', true)", "north"},
+		{"SELECT FROM script, evaluate(sql) WHERE id = 1", "SELECT current_setting('app.hidden', true)", "1"},
+		{"SELECT FROM script, evaluate(sql) WHERE id = 2", "SELECT current_setting('app.other', true)", "2"},
+		{"SELECT FROM script, evaluate(sql) WHERE id = 4", "SHOW work_mem", "77kB"},
 		{"SELECT set_limit(0.75)", "SELECT show_limit()", "0.75"},
 		{"BEGIN; SET LOCAL app.local = 1; COMMIT", "SELECT current_setting('app.local', true) IS NOT NULL", "t"},
 		{"SET app.text = 'é'; SET client_encoding = LATIN1", "SELECT current_setting('app.text', true)", "\xe9"},
@@ -119,6 +128,36 @@ func testStatementKeepsItsTypes(t *testing.T, f *fleet) {
 	earlier.prepare("read", "SELECT value FROM altered")
 }
 
+// testStatementKeepsItsSettings covers the constants and names that PostgreSQL resolves when it prepares a statement.
+func testStatementKeepsItsSettings(t *testing.T, f *fleet) {
+	const sql = "SELECT extract(epoch FROM '1970-01-02'::timestamptz)::int"
+	east, west, local, tenant := f.connect(t), f.connect(t), f.connect(t), f.connect(t, "user=entry")
+	east.query("SET TIME ZONE 9")
+	west.query("SET TIME ZONE -1")
+	local.query("SET TIME ZONE -1")
+	east.prepare("midnight", sql)
+	west.prepare("midnight", sql)
+	local.query("BEGIN; SET LOCAL TIME ZONE 0")
+	local.send(&pgproto3.Parse{Name: "midnight", Query: sql}, &pgproto3.Sync{})
+	local.expectResponse("Parse", "parsed T")
+	local.query("COMMIT")
+	east.query("SET standard_conforming_strings = off")
+	east.expect(`PREPARE escaped AS SELECT length('\t')`, "I")
+	east.query("RESET standard_conforming_strings")
+	const begin = "BEGIN; SET LOCAL ROLE auditor; SET LOCAL search_path = tenant; "
+	tenant.expect(begin+"PREPARE read AS TABLE secret; COMMIT", "I")
+	for replica := range 2 {
+		f.useOnly(t, replica)
+		east.expectExecution("midnight", "54000 I")
+		west.expectExecution("midnight", "90000 I")
+		local.expectExecution("midnight", "86400 I")
+		local.expect("SELECT extract(timezone_hour FROM now())", "-1 I")
+		east.expect("EXECUTE escaped", "1 I")
+		tenant.expect("SELECT current_user, current_schema", "entry public I")
+		tenant.expect(begin+"EXECUTE read; COMMIT", "7 I")
+	}
+}
+
 func testUnnamedStatementFollows(t *testing.T, f *fleet) {
 	first, second, third := f.connect(t), f.connect(t), f.connect(t)
 	first.prepare("", "SELECT 'first'")
@@ -146,6 +185,7 @@ func testPinning(t *testing.T, f *fleet) {
 	for _, command := range []string{
 		"DECLARE held CURSOR WITH HOLD FOR TABLE item", "SELECT FROM setseed(0.5)", "DO $$BEGIN SET app.unknown = 1; END$$",
 		"SELECT FROM evaluate('SET app.unknown = 1')", "DO $$BEGIN EXECUTE 'PREPARE inner_statement AS SELECT 1'; END$$",
+		"SELECT FROM script, evaluate(sql) WHERE id = 3", "SELECT FROM evaluate('PREP' || 'ARE inner_statement AS SELECT 1')",
 	} {
 		f.useOnly(t, 0)
 		pinned := f.connect(t)
@@ -159,7 +199,7 @@ func testPinning(t *testing.T, f *fleet) {
 
 func testComputedSQLLeaksNothing(t *testing.T, f *fleet) {
 	owner, other := f.connect(t), f.connect(t)
-	owner.expect("SELECT FROM script, evaluate(sql)", "I")
+	owner.expect("SELECT FROM script, evaluate(sql) WHERE id = 1", "I")
 	owner.expect("SHOW app.hidden", "1 I")
 	other.expect("SELECT current_setting('app.hidden', true)", "NULL I")
 }

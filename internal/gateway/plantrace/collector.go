@@ -1,6 +1,7 @@
 package plantrace
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -28,7 +29,7 @@ type Findings struct {
 	Failure *pgwire.Error
 	// Assignments holds the values of the reported calls of set_config, by lower-case name. A reset has none.
 	Assignments map[string]string
-	// AssignedNames holds the names of all those calls.
+	// AssignedNames holds the names of all those calls, and the text that may be the name in a traced SET or RESET.
 	AssignedNames map[string]bool
 	// ResetsIsolation is set by a reset of a transaction mode.
 	ResetsIsolation bool
@@ -47,6 +48,19 @@ type Findings struct {
 func (f *Findings) addCommandWords(text string) {
 	for _, word := range statement.AppendNameTokens(statement.AppendWords(nil, text), text) {
 		f.CommandWords[word] = true
+	}
+}
+
+// assignedNamePattern matches SET or RESET in the context of a record, up to the value or the end of the quoted command.
+var assignedNamePattern = regexp.MustCompile(`(?is)\b(?:re)?set\b(?:\s+(?:session|local)\s)?(.*?)(?:=|;|\s(?:to|from)\b|"\n|$)`)
+
+func (f *Findings) addAssignedNames(context []byte) {
+	for _, match := range assignedNamePattern.FindAllSubmatch(context, -1) {
+		name := statement.LowerASCII(strings.ReplaceAll(strings.TrimSpace(string(match[1])), `"`, ""))
+		if strings.Contains(name, "/*") || strings.Contains(name, "--") || strings.Contains(name, "&") {
+			name += "." // A comment or an escape can hide the period of a custom name.
+		}
+		f.AssignedNames[name] = true
 	}
 }
 

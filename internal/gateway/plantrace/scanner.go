@@ -95,6 +95,7 @@ func (p *scanner) scan(piece []byte, found *Findings) {
 	}
 	if p.isUtility && len(p.context) > 0 {
 		found.CommandEffects |= p.inspectCommand(p.context)
+		found.addAssignedNames(p.context)
 	}
 	p.context = p.context[max(0, len(p.context)-contextOverlap):]
 }

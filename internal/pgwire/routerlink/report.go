@@ -2,6 +2,8 @@ package routerlink
 
 import (
 	"encoding/binary"
+	"slices"
+	"strings"
 	"time"
 
 	"slipstream/internal/pgwire"
@@ -59,6 +61,8 @@ type Definition struct {
 	Source string
 	// Signature is a hash of the types of its parameters and results.
 	Signature uint64
+	// Settings holds those of the session's settings at that time for which AffectsAnalysis is true.
+	Settings Settings
 }
 
 // AppendMessage appends TypeReport.
@@ -69,7 +73,7 @@ func (r *Report) AppendMessage(output []byte) []byte {
 		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
 	}
 	for _, changed := range r.Statements {
-		message = binary.BigEndian.AppendUint64(appendStrings(message, changed.Name, changed.Source), changed.Signature)
+		message = binary.BigEndian.AppendUint64(appendStrings(message, changed.Name, changed.Source, string(changed.Settings)), changed.Signature)
 	}
 	return finishMessage(message, len(output))
 }
@@ -82,7 +86,8 @@ func ReadReport(fields *pgwire.FieldReader) Report {
 		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
 	}
 	for len(fields.Rest) > 0 {
-		r.Statements = append(r.Statements, StatementChange{readString(fields), Definition{readString(fields), readUint64(fields)}})
+		name, source, settings := readString(fields), readString(fields), Settings(readString(fields))
+		r.Statements = append(r.Statements, StatementChange{name, Definition{source, readUint64(fields), settings}})
 	}
 	fields.IsMalformed = fields.IsMalformed || r.Failure >= FailureCount
 	return r
@@ -95,11 +100,19 @@ type Setting struct {
 	IsPlaceholder bool
 }
 
+var analysisSettingNames = []string{"array_nulls", "backslash_quote", "client_encoding", "datestyle", "intervalstyle", "lc_monetary", "role",
+	"search_path", "session_authorization", "standard_conforming_strings", "timezone", "timezone_abbreviations", "transform_null_equals",
+	"xmloption"}
+
+// AffectsAnalysis reports whether the setting can change the constants or the names that preparing a statement resolves.
+func (s Setting) AffectsAnalysis() bool { return slices.Contains(analysisSettingNames, s.Name) }
+
 // Settings is an encoded list of Setting, ordered by name, so that equal lists are equal strings.
 type Settings string
 
-// EncodeSettings requires that settings is ordered by name.
+// EncodeSettings sorts settings in place.
 func EncodeSettings(settings []Setting) Settings {
+	slices.SortFunc(settings, func(a, b Setting) int { return strings.Compare(a.Name, b.Name) })
 	var encoded []byte
 	for _, setting := range settings {
 		encoded = append(appendStrings(encoded, setting.Name, setting.Value), encodeFlags(setting.IsPlaceholder))
@@ -113,4 +126,14 @@ func (s Settings) Decode() (settings []Setting) {
 		settings = append(settings, Setting{Name: readString(&fields), Value: readString(&fields), IsPlaceholder: fields.ReadUint8() != 0})
 	}
 	return settings
+}
+
+// SelectAnalysisSettings returns the settings for which AffectsAnalysis is true.
+func (s Settings) SelectAnalysisSettings() Settings {
+	return EncodeSettings(slices.DeleteFunc(s.Decode(), func(setting Setting) bool { return !setting.AffectsAnalysis() }))
+}
+
+// ReplaceAnalysisSettings returns s with replacement instead of the result of SelectAnalysisSettings.
+func (s Settings) ReplaceAnalysisSettings(replacement Settings) Settings {
+	return EncodeSettings(append(slices.DeleteFunc(s.Decode(), Setting.AffectsAnalysis), replacement.Decode()...))
 }
