@@ -41,7 +41,7 @@ func TestRecordRoundTripAndTruncation(t *testing.T) {
 }
 
 func TestLineageCheckPosition(t *testing.T) {
-	lineage := Lineage{History{1, 2, 3}, []Fork{{1, 100}}}
+	lineage := Lineage{History: History{1, 2, 3}, Forks: []Fork{{1, 100}}}
 	for _, test := range []struct {
 		history  History
 		position Position

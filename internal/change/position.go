@@ -115,6 +115,9 @@ type Fork struct {
 type Lineage struct {
 	History
 	Forks []Fork `json:"forks,omitempty"`
+	// StartTime is when the primary's server started, in microseconds since 1970, or zero if that is unknown.
+	// Under one History and StartTime, no position is used twice.
+	StartTime int64 `json:"start_time,omitempty"`
 }
 
 // CheckPosition returns an error that wraps ErrHistory unless position, read on history,

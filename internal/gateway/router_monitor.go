@@ -100,7 +100,7 @@ func (s *Server) getRouterStatus() routerlink.Status {
 	published, history := s.config.Publisher.GetStatus(), s.config.Routers.GetHistory()
 	status := routerlink.Status{DefaultMaxStaleness: s.DefaultMaxStaleness(),
 		SeedID: int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
-		Point: routerlink.Point{History: history.History, Position: published.Position}}
+		Point: routerlink.Point{History: history.History, Position: published.Position, StartTime: history.StartTime}}
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness
 	}

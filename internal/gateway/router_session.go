@@ -87,6 +87,13 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	if err == nil && seen.History == history.History && snapshot.Now().Sub(history.SeededAt) < attach.SeenAge {
 		err = errors.New("the replica has been seeded since, and no other one proves that the primary was not restored")
 	}
+	if err == nil && seen.History == history.History && seen.StartTime != 0 && history.StartTime != 0 {
+		if seen.StartTime > history.StartTime {
+			return &snapshot.RefusedError{Reason: "it has not learned of a restart of the primary that precedes what the session has read"}
+		} else if seen.StartTime < history.StartTime {
+			err = errors.New("the primary has restarted since, and no replica proves that it was not restored")
+		}
+	}
 	if err != nil {
 		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
 		if status := publisher.GetStatus(); !status.StalenessKnown || status.Staleness > DefaultMaxStaleness ||
@@ -118,8 +125,8 @@ const minAttachWait = time.Second
 func (s *session) reportPosition() {
 	if lease := s.block.Load().getLease(); lease != nil && s.router.isActive() {
 		position := lease.Progress().Position
-		history := s.server.config.Routers.GetHistory().History
-		s.clientOutput = routerlink.Point{History: history, Position: position}.AppendMessage(s.clientOutput)
+		history := s.server.config.Routers.GetHistory()
+		s.clientOutput = routerlink.Point{History: history.History, Position: position, StartTime: history.StartTime}.AppendMessage(s.clientOutput)
 	}
 }
 

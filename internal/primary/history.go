@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -43,6 +45,13 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	}
 	lineage.Forks, err = parseTimelineHistory(string(row[1]))
 	return lineage, err
+}
+
+// ReadStartTime returns change.Lineage.StartTime.
+func ReadStartTime(ctx context.Context, conn *pgx.Conn) (int64, error) {
+	var startTime time.Time
+	err := conn.QueryRow(ctx, StartTimeSQL).Scan(&startTime)
+	return startTime.UnixMicro(), err
 }
 
 // FetchHistory returns the present history of the database of dsn. It needs no replication connection.

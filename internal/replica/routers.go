@@ -48,13 +48,17 @@ func (h *historyTracker) noteStart(history change.History, seedStatePath string)
 		seedTime = info.ModTime()
 	}
 	h.mutex.Lock()
-	if !seedTime.Equal(h.seedTime) {
+	isNewSeed := !seedTime.Equal(h.seedTime)
+	if isNewSeed {
 		h.seedTime, h.seededAt = seedTime, snapshot.Now()-snapshot.Instant(max(0, time.Since(seedTime)))
 	}
 	h.mutex.Unlock()
 	lineage := h.getHistory().Lineage
 	if lineage.History != history {
 		lineage = change.Lineage{History: history}
+	}
+	if isNewSeed {
+		lineage.StartTime = 0
 	}
 	h.setLineage(lineage)
 }

@@ -42,6 +42,8 @@ type fleet struct {
 type storeID struct {
 	replica routing.ReplicaID
 	seedID  int64
+	// startTime is the primary's.
+	startTime int64
 }
 
 // recordWitness requires mutex.

@@ -208,7 +208,10 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 	lost := &fault{kind: e.getLossKind(), cause: fatal}
 	switch code := fatal.getField('C'); {
 	case code == routerlink.CodeHistoryLost:
-		lost.kind = routing.FaultHistory
+		time.Sleep(terminationDelay) // The probes can trail a replica that has just learned of the primary's restart.
+		if lost.kind = routing.FaultHistory; e.session.routing.ConfirmRestart(e.session.server.fleet.listWitnesses()) {
+			lost.kind = routing.FaultExpired
+		}
 	case e.isAttaching && code == pgerrcode.SnapshotTooOld:
 		lost.kind = routing.FaultBehind
 	case e.isAttaching: // It was meant for the connection's previous session.

@@ -193,8 +193,8 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 			h.Staleness = *status.Staleness
 		}
 		if h.SeededAt = now.Add(-status.SeedAge); h.IsServing && status.Staleness != nil {
-			witness := routing.Witness{Point: status.Point, SeededAt: h.SeededAt, FreshAt: sentAt.Add(-h.Staleness)}
-			m.server.fleet.recordWitness(storeID{r.id, status.SeedID}, witness)
+			witness := routing.Witness{Point: status.Point, SeededAt: h.SeededAt, FreshAt: sentAt.Add(-h.Staleness), Replica: r.id}
+			m.server.fleet.recordWitness(storeID{r.id, status.SeedID, status.StartTime}, witness)
 		}
 	})
 	if len(status.WaitingProcessIDs) > 0 {

@@ -12,11 +12,15 @@ import (
 )
 
 func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
-	if attach.Seen = s.routing.Seen; attach.Seen.Position != 0 {
-		if state := s.server.fleet.view.Load().states.Find(s.routing.Replica); state != nil && state.SeededAt.After(s.routing.SeenAt) {
+	if s.routing.Seen.Position != 0 {
+		state := s.server.fleet.view.Load().states.Find(s.routing.Replica)
+		if state != nil && state.StartTime > s.routing.Seen.StartTime && s.routing.Seen.StartTime != 0 {
+			s.routing.ConfirmRestart(s.server.fleet.listWitnesses())
+		}
+		if state != nil && state.SeededAt.After(s.routing.SeenAt) {
 			s.routing.ConfirmSeen(s.server.fleet.listWitnesses())
 		}
-		attach.SeenAge = time.Since(s.routing.SeenAt)
+		attach.Seen, attach.SeenAge = s.routing.Seen, time.Since(s.routing.SeenAt)
 	}
 	return attach.AppendMessage(output)
 }

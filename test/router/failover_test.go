@@ -292,18 +292,53 @@ func (f *fleet) waitUntilFreshAfter(t *testing.T, index int, start time.Time) {
 	})
 }
 
+// restartPrimary runs a shell script, with the data directory as $0, while the primary and the relay are down.
+func (f *fleet) restartPrimary(t *testing.T, script string) {
+	testsupport.RequireNoError(t, f.Relays[0].Stop())
+	f.Primary.Kill()
+	testsupport.RunProgram(t, exec.Command("sh", "-c", script, f.Primary.DataDirectory()))
+	testsupport.RequireNoError(t, f.Primary.Start(t.Context()))
+	testsupport.RequireNoError(t, f.Relays[0].Start())
+}
+
+// TestReplicaBehindTheDiskCopy has a replica that never sees the lost commits, and so continues without a seed.
+func TestReplicaBehindTheDiskCopy(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, clustertest.Options{})
+	f.useOnly(t, 0)
+	kept := f.connect(t)
+	kept.expect("SELECT value FROM counter", "0 I")
+	f.relayLinks[1].refuse()
+	f.restartPrimary(t, "true")
+	f.relayLinks[1].heal()
+	f.WaitUntilCaughtUp(t)
+	f.waitUntilFreshAfter(t, 0, time.Now())
+	f.useOnly(t, 1)
+	kept.expect("SELECT value FROM counter", "0 I")
+
+	// The relay's directory is part of the copy, so its log still has the replica's position.
+	relayDirectory := f.Relays[0].DataDirectory
+	f.useOnly(t, 0)
+	f.relayLinks[1].refuse()
+	f.restartPrimary(t, fmt.Sprintf(`cp -a "$0" "$0_old" && cp -a %q %[1]q_old`, relayDirectory))
+	f.ExecPrimary(t, "UPDATE counter SET value = 1")
+	lost := f.connect(t)
+	pgtest.WaitUntil(t, "the client has read the update", func() bool { return lost.query("SELECT value FROM counter") == "1 I" })
+	f.relayLinks[0].refuse()
+	f.restartPrimary(t, fmt.Sprintf(`rm -r "$0" %q && mv "$0_old" "$0" && mv %[1]q_old %[1]q`, relayDirectory))
+	f.ExecPrimary(t, "INSERT INTO item SELECT id, 'new' FROM generate_series(1001, 20000) id")
+	f.relayLinks[1].heal()
+	f.useOnly(t, 1)
+	f.connect(t, "options=-c slipstream.max_staleness=0").expect("SELECT value, (SELECT count(*) FROM item) FROM counter", "0 20000 I")
+	lost.expectLostHistory()
+	kept.expect("SELECT value FROM counter", "0 I")
+}
+
 // TestRestoredPrimary reuses positions on one timeline.
 func TestRestoredPrimary(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, clustertest.Options{})
-	restartPrimary := func(script string) {
-		testsupport.RequireNoError(t, f.Relays[0].Stop())
-		f.Primary.Kill()
-		testsupport.RunProgram(t, exec.Command("sh", "-c", script, f.Primary.DataDirectory()))
-		testsupport.RequireNoError(t, f.Primary.Start(t.Context()))
-		testsupport.RequireNoError(t, f.Relays[0].Start())
-	}
-	restartPrimary(`cp -a "$0" "$0_old"`)
+	f.restartPrimary(t, `cp -a "$0" "$0_old"`)
 	f.ExecPrimary(t, "UPDATE counter SET value = 1; UPDATE item SET name = 'lost'")
 	f.WaitUntilCaughtUp(t)
 	lost, idle := f.connect(t), f.connect(t)
@@ -326,7 +361,7 @@ func TestRestoredPrimary(t *testing.T) {
 
 	// This replica does not notice the restore.
 	emptyReplica()
-	restartPrimary(`rm -r "$0" && mv "$0_old" "$0"`)
+	f.restartPrimary(t, `rm -r "$0" && mv "$0_old" "$0"`)
 	testsupport.RequireNoError(t, f.Replicas[1].Start())
 	f.ExecPrimary(t, "INSERT INTO item SELECT id, 'new' FROM generate_series(1001, 20000) id")
 	f.CompareTables(t)

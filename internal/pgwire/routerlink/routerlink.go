@@ -105,6 +105,8 @@ func AppendJSON(output []byte, messageType byte, value any) []byte {
 type Point struct {
 	History  change.History  `json:"history"`
 	Position change.Position `json:"position"`
+	// StartTime is that of the change.Lineage in which the replica has found Position, or zero.
+	StartTime int64 `json:"start_time,omitempty"`
 }
 
 // AppendMessage appends TypePosition.
@@ -115,13 +117,13 @@ func (p Point) AppendMessage(output []byte) []byte {
 func (p Point) appendFields(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(output, p.History.SystemID)
 	output = binary.BigEndian.AppendUint64(output, uint64(p.History.DatabaseOID)<<32|uint64(p.History.Timeline))
-	return binary.BigEndian.AppendUint64(output, uint64(p.Position))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(output, uint64(p.Position)), uint64(p.StartTime))
 }
 
 // ReadPoint reads the body of TypePosition.
 func ReadPoint(fields *pgwire.FieldReader) Point {
 	history := change.History{SystemID: readUint64(fields), DatabaseOID: uint32(fields.ReadInt32()), Timeline: uint32(fields.ReadInt32())}
-	return Point{History: history, Position: change.Position(readUint64(fields))}
+	return Point{History: history, Position: change.Position(readUint64(fields)), StartTime: int64(readUint64(fields))}
 }
 
 // Attach hands a connection to a session.

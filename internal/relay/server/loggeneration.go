@@ -63,10 +63,20 @@ func (f *logGeneration) startStreaming(lineage change.Lineage) {
 	_, end := f.log.GetAppended()
 	f.commits.reset(end)
 	f.mutex.Lock()
+	if f.cycles != nil { // The upstream subscription reports it.
+		lineage.StartTime = f.lineage.StartTime
+	}
 	f.lineage, f.isStreaming = lineage, true
 	f.mutex.Unlock()
 	f.streamingSignal.Broadcast()
 	f.heartbeats.request(true) // An earlier write may have been lost with the primary.
+}
+
+// noteUpstreamLineage precedes the records of each connection to an upstream relay.
+func (f *logGeneration) noteUpstreamLineage(lineage change.Lineage) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lineage.StartTime = lineage.StartTime
 }
 
 func (f *logGeneration) stopStreaming() {

@@ -256,7 +256,13 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
 	defer cancel()
-	if err := session.Run(ctx, lineageTimeout, o.advanceWatermark); err != nil {
+	var startTime int64
+	if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		if startTime, err = primary.ReadStartTime(ctx, conn); err != nil {
+			return err
+		}
+		return o.advanceWatermark(ctx, conn)
+	}); err != nil {
 		return change.Lineage{}, err
 	}
 	conn, err := primary.ConnectReplication(ctx, o.config.PrimaryDSN, true)
@@ -264,7 +270,9 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 		return change.Lineage{}, err
 	}
 	defer primary.Close(conn)
-	return primary.ReadHistory(ctx, conn)
+	lineage, err := primary.ReadHistory(ctx, conn)
+	lineage.StartTime = startTime
+	return lineage, err
 }
 
 func (o *primaryOrigin) runBackground(ctx context.Context, f *logGeneration) {

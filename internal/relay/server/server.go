@@ -138,6 +138,7 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		if client.cursor, reply, err = client.feed.openCursor(ctx, client.hello); err != nil {
 			return nil, err
 		}
+		client.primaryStartTime = reply.Lineage.StartTime
 	case wire.PurposeLocate:
 		if s.upstream != nil { // The log that it sends omits the transaction ids.
 			return s.upstream.forwardRequest(ctx, *client.hello)

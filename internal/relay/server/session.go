@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -25,6 +26,8 @@ type session struct {
 	feed   *logGeneration
 	cursor *changelog.Cursor // nil for a hold
 	pin    *changelog.Pin    // nil unless it is a hold
+	// primaryStartTime is that of the reply's lineage. Only another reply can tell a subscriber of a new one.
+	primaryStartTime int64
 
 	creditSignal notify.Signal
 	mutex        sync.Mutex
@@ -153,6 +156,9 @@ func (s *session) sendFrames(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if lineage, _ := s.feed.getLineage(); lineage.StartTime != s.primaryStartTime {
+			return errors.New("the primary's start time has changed")
 		}
 		count, previousBytes := 0, sentBytes
 		for ; count < len(frames) && sentBytes < creditBytes; count++ {

@@ -111,6 +111,9 @@ func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change
 func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	config := o.config
 	config.CommitTime = source.GetLastCommit(sink).GetSubscriberTime()
+	if feeding, ok := sink.(feedSink); ok {
+		config.OnLineage = feeding.feed.noteUpstreamLineage
+	}
 	subscription := relay.Subscribe(config, history, after)
 	o.setSubscription(subscription, after)
 	defer o.setSubscription(nil, 0)

@@ -297,7 +297,7 @@ func TestOutageOfThePrimaryCostsOneWait(t *testing.T) {
 func TestWitnessesBridgeSeedsButNoRestore(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
 	newWitness := func(position change.Position, seededAt, freshAt int64) Witness {
-		return Witness{routerlink.Point{Position: position}, at(seededAt), at(freshAt)}
+		return Witness{Point: routerlink.Point{Position: position}, SeededAt: at(seededAt), FreshAt: at(freshAt)}
 	}
 	for name, test := range map[string]struct {
 		witnesses []Witness

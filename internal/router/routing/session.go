@@ -155,7 +155,10 @@ func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
 	g.hasDelivered, g.hasBegun, g.hasChangedState = true, g.hasBegun || delivery.HasBegun, g.hasChangedState || delivery.HasChangedState
 	if point := delivery.Point; point.Position != 0 {
 		// The replica has checked that its history contains Seen. An imported snapshot can be older.
-		s.Seen, s.SeenAt, s.seenOn = routerlink.Point{History: point.History, Position: max(point.Position, s.Seen.Position)}, now, s.Replica
+		if point.Position = max(point.Position, s.Seen.Position); point.StartTime == 0 && point.History == s.Seen.History {
+			point.StartTime = s.Seen.StartTime
+		}
+		s.Seen, s.SeenAt, s.seenOn = point, now, s.Replica
 	}
 }
 

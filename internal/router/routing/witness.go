@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"slipstream/internal/pgwire/routerlink"
@@ -10,9 +11,11 @@ import (
 //
 // A primary that is restored from a disk copy keeps its timeline, and uses the positions of lost commits again. A store with such a commit
 // is never fresh again, and one that is seeded later cannot tell. So a replica accepts only a session whose SeenAt follows its seed.
+// Nor can one that was behind the copy tell, so it also requires that Seen has its own StartTime.
 type Witness struct {
 	routerlink.Point
 	SeededAt, FreshAt time.Time
+	Replica           ReplicaID
 }
 
 // ConfirmSeen advances SeenAt as far as witnesses prove that the primary has kept Seen.
@@ -25,4 +28,21 @@ func (s *Session) ConfirmSeen(witnesses []Witness) {
 			}
 		}
 	}
+}
+
+// ConfirmRestart advances Seen.StartTime if a store that had Seen has followed the primary through a restart without a seed.
+func (s *Session) ConfirmRestart(witnesses []Witness) (hasAdvanced bool) {
+	seen := s.Seen
+	for _, later := range witnesses {
+		if seen.StartTime == 0 || later.History != seen.History || later.StartTime <= s.Seen.StartTime {
+			continue
+		}
+		if later.Replica == s.seenOn && later.SeededAt.Before(s.SeenAt) || slices.ContainsFunc(witnesses, func(earlier Witness) bool {
+			return earlier.Replica == later.Replica && earlier.History == seen.History && earlier.StartTime == seen.StartTime &&
+				earlier.Position >= seen.Position && later.SeededAt.Before(earlier.FreshAt)
+		}) {
+			s.Seen.StartTime = later.StartTime
+		}
+	}
+	return s.Seen != seen
 }
