@@ -2,6 +2,8 @@ package router
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -25,6 +27,9 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	return attach.AppendMessage(output)
 }
 
+// outdatedDefinition differs from that of any session's statement.
+var outdatedDefinition = routerlink.Definition{Source: "outdated"}
+
 // restoreState gives the connection the session's settings and named statements, with ordinary requests whose responses
 // the client does not see. The gateway's reports keep the connection's state up to date.
 func (s *session) restoreState() error {
@@ -34,6 +39,13 @@ func (s *session) restoreState() error {
 	run := func(messages []byte) (*replicaError, error) {
 		defer func() { prefix = nil }()
 		return s.runHiddenRequest(append(prefix, messages...), len(prefix) > 0)
+	}
+	// An invalidation can have made the store analyze any statement again, under the previous session's settings.
+	if present, target := c.state.settings, s.state.settings; present != target &&
+		present.Value().SelectAnalysisSettings() != target.Value().SelectAnalysisSettings() {
+		for _, name := range slices.Collect(maps.Keys(c.state.statements)) {
+			c.state.setStatement(name, outdatedDefinition)
+		}
 	}
 	assignSettings := func(target routerlink.Settings) (*replicaError, error) {
 		present := c.state.settings.Value()

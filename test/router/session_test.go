@@ -34,7 +34,7 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 		namedTest{"statement types", testStatementKeepsItsTypes}, namedTest{"statement settings", testStatementKeepsItsSettings},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
 		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
-		namedTest{"full pool", testFullPool})
+		namedTest{"cached types", testKnownCachedTypes}, namedTest{"full pool", testFullPool})
 }
 
 func testSettingsFollow(t *testing.T, f *fleet) {
@@ -156,6 +156,14 @@ func testStatementKeepsItsSettings(t *testing.T, f *fleet) {
 		tenant.expect("SELECT current_user, current_schema", "entry public I")
 		tenant.expect(begin+"EXECUTE read; COMMIT", "7 I")
 	}
+
+	// PostgreSQL resolves the constants again after an invalidation.
+	first, second := f.connect(t), f.connect(t)
+	first.prepare("midnight", sql)
+	second.prepare("midnight", sql)
+	expected := first.query("EXECUTE midnight")
+	second.query("SET TIME ZONE 9; DISCARD PLANS; EXECUTE midnight")
+	first.expect("EXECUTE midnight", expected)
 }
 
 func testUnnamedStatementFollows(t *testing.T, f *fleet) {

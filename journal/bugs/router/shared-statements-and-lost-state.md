@@ -1,0 +1,33 @@
+# Shared statements, computed commands and restores
+
+An independent test sent about 70 ways to change a session's state through one pooled connection. No setting or role leaked. These cases failed.
+
+## A prepared statement kept another client's constants
+
+Two clients prepared `SELECT '2020-01-01'::timestamptz` under one name, in different time zones. Their definitions were equal, so both got the instant that
+one had parsed. The same omission changed a statement after a move (`standard_conforming_strings`), and lost one that needed `SET LOCAL ROLE` or a local `search_path`.
+
+| Option | Result |
+|---|---|
+| Share no statement | It ends the leak, but costs a Parse at each hand-over, and a move still changes or loses statements. |
+| A hash of the settings in the signature | Each statement that precedes a `SET` would be dropped at a move. |
+| **The settings are part of the definition** | The router assigns them before it prepares. The gateway reads them only if the transaction has assigned a parameter. |
+
+The store also analyzes a statement again after an invalidation, so a connection keeps none when its next client has other such settings.
+Two clients that prepare under equal settings, and execute under different `SET LOCAL` ones, can still get each other's repeated analysis.
+
+## Computed SET and PREPARE were lost at a move
+
+Pinning each session that runs dynamic SQL would exhaust the pool for ordinary applications. But such SQL is always traced, and the record of a utility
+statement quotes its text. The gateway takes the name from there. A name that it cannot read, `PREPARE` and `DEALLOCATE` pin the session.
+
+## A replica behind a disk copy accepted sessions that had read lost commits
+
+It continues without a seed, rightly, and reaches the lost positions again. Treating each interruption of its stream as a possible restore would end sessions
+at ordinary failovers. A commit's identity in each position needs a log that still has it. But a restore always starts the server, so the lineage now has its start time,
+and a relay ends its subscriptions when that changes. A replica accepts only a position with its own start time. The router advances a session's
+if one store had its position before the restart and was fresh after it, without a seed. Relays of earlier releases send none, which leaves the rule for seeds.
+
+## Open: cached OIDs of types
+
+Ending each moved session that has read `pg_type` would fail reads that are right, and would not help drivers that share their types among connections. That needs equal OIDs on all replicas.
