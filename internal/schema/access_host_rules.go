@@ -10,9 +10,16 @@ import (
 // has none. PostgreSQL shows only what pg_hba.conf contains, and each capture has that (describe_secrets in capture/sql/primary_access.sql).
 func (r *reconciler) keepLoadedHostRules(entries []description.Entry) error {
 	const rulesField, loadTimeField = "hostRules", "hostRulesLoadTime"
+	var loadTime []byte // It precedes the rules. A payload of release bbbd2b3 has none, and only loaded rules.
 	for _, e := range entries {
+		if e.Class != description.ClassDatabase {
+			continue
+		}
+		if e.Mode == description.ModeSet {
+			loadTime = e.Definition[loadTimeField]
+		}
 		database := r.objects[e.Key()]
-		if e.Class != description.ClassDatabase || e.Definition[rulesField] == nil || database == nil || database.fields[rulesField] == nil {
+		if e.Definition[rulesField] == nil || database == nil || database.fields[rulesField] == nil {
 			continue
 		}
 		var stored, received struct {
@@ -25,7 +32,6 @@ func (r *reconciler) keepLoadedHostRules(entries []description.Entry) error {
 		} else if err := description.DecodeJSON(e.Definition[rulesField], &received); err != nil {
 			return err
 		}
-		loadTime := e.Definition[loadTimeField] // A payload of release bbbd2b3 has none, and only loaded rules.
 		isReloaded := loadTime == nil || !bytes.Equal(loadTime, database.fields[loadTimeField])
 		if stored.Failure == "" && (!isReloaded || received.IsLost) {
 			delete(e.Definition, rulesField)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 func TestStoreTakesHostRulesOnlyAfterAReloadOrWithoutAny(t *testing.T) {
@@ -20,13 +21,6 @@ func TestStoreTakesHostRulesOnlyAfterAReloadOrWithoutAny(t *testing.T) {
 		return pgtest.QueryValue[string](t, p.store, "SELECT definition ->> 'hostRules' FROM slipstream.object WHERE class = 'database'")
 	}
 	appendLine := func(line string) { p.must(os.WriteFile(path, append(bytes.Clone(original), line+"\n"...), 0o600)) }
-	reload := func() {
-		loadTime := pgtest.QueryValue[string](t, p.primary, "SELECT pg_conf_load_time()::text")
-		p.exec("SELECT pg_reload_conf()")
-		pgtest.WaitUntil(t, "the primary has reloaded", func() bool {
-			return pgtest.QueryValue[string](t, p.primary, "SELECT pg_conf_load_time()::text") != loadTime
-		})
-	}
 	loadedRules := getRules()
 	checkUnchanged := func(step string) {
 		t.Helper()
@@ -37,11 +31,11 @@ func TestStoreTakesHostRulesOnlyAfterAReloadOrWithoutAny(t *testing.T) {
 	appendLine("host all unloaded all md5")
 	checkUnchanged("an edit")
 	appendLine("host all all all invalid")
-	reload()
+	p.reloadConfiguration()
 	checkUnchanged("a reload of an invalid file")
 	appendLine("host all unloaded all md5")
 	checkUnchanged("a correction without a reload")
-	reload()
+	p.reloadConfiguration()
 	if p.run("SELECT"); !strings.Contains(getRules(), `"unloaded"`) {
 		t.Fatalf("after a reload the store has %s, expected the new rule", getRules())
 	}
@@ -55,6 +49,37 @@ func TestStoreTakesHostRulesOnlyAfterAReloadOrWithoutAny(t *testing.T) {
 	if p.run("SELECT"); !strings.Contains(getRules(), `"corrected_rule"`) {
 		t.Errorf("after a correction that store has %s, expected the new rule", getRules())
 	}
+}
+
+// A commit is in the WAL before it is visible, so a relay can read the secrets with a snapshot that precedes their capture.
+func TestStoreTakesHostRulesOfACaptureThatIsNotVisibleYet(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "")
+	p.run("SELECT")
+	path := filepath.Join(p.primaryServer.DataDirectory(), "pg_hba.conf")
+	original, err := os.ReadFile(path)
+	p.must(err)
+	p.must(os.WriteFile(path, append(original, "host all added_rule all reject\n"...), 0o600))
+	p.reloadConfiguration()
+
+	writer := p.primary
+	p.primary = p.primaryServer.Open(t)
+	p.exec("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	p.must(capture.RecordAccess(t.Context(), writer, true))
+	p.must(p.replayLog())
+	rules := pgtest.QueryValue[string](t, p.store, "SELECT definition ->> 'hostRules' FROM slipstream.object WHERE class = 'database'")
+	if !strings.Contains(rules, `"added_rule"`) {
+		t.Errorf("after a reload the store has %s, expected the new rule", rules)
+	}
+}
+
+func (p *pair) reloadConfiguration() {
+	p.t.Helper()
+	loadTime := pgtest.QueryValue[string](p.t, p.primary, "SELECT pg_conf_load_time()::text")
+	p.exec("SELECT pg_reload_conf()")
+	pgtest.WaitUntil(p.t, "the primary has reloaded", func() bool {
+		return pgtest.QueryValue[string](p.t, p.primary, "SELECT pg_conf_load_time()::text") != loadTime
+	})
 }
 
 func TestHostRulesStayOutOfTheWAL(t *testing.T) {

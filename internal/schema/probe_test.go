@@ -2,11 +2,13 @@ package schema
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/testsupport"
 )
 
 func TestProbeChangesWithEachCatalogWrite(t *testing.T) {
@@ -33,6 +35,7 @@ func TestProbeChangesWithEachCatalogWrite(t *testing.T) {
 		{"DELETE FROM pg_policy", true},
 		{"CREATE TEMP TABLE first ()", true}, // It creates a schema.
 		{"CREATE TEMP TABLE second (id serial PRIMARY KEY, a text); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP TABLE first", false},
+		{"CREATE TEMP VIEW v AS TABLE second; CREATE TEMP TABLE child () INHERITS (second); CREATE POLICY y ON second USING (true)", false},
 		{"BEGIN; ALTER TABLE t ADD b int", false},
 		{"COMMIT", true},
 	} {
@@ -75,6 +78,22 @@ func TestAuditFindsConversionOfAColumnWithAMissingValue(t *testing.T) {
 	}
 }
 
+// The catalogs then equal those after CLUSTER alone (journal/bugs/capture/conversion-evidence.md).
+func TestClusterAndAnUnchangedColumnRowHideAConversion(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	p.run("ALTER TABLE t ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT")
+	p.execWithoutTriggers("ALTER TABLE t ALTER a TYPE int USING a * 2")
+	p.execWithoutTriggers("COMMIT; CLUSTER t USING t_pkey; ALTER TABLE t ALTER a SET STORAGE PLAIN; COMMIT")
+	p.run("SELECT")
+	p.copyTables()
+	var err error
+	if value := pgtest.QueryValue[int](t, p.reader, "SELECT a FROM t"); value != 10 {
+		err = fmt.Errorf("the store has %d, expected 10", value)
+	}
+	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "has 5,", err)
+}
+
 func TestPauseDelaysOnlyTheFirstCommandOfATransaction(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, "CREATE TABLE t (id int PRIMARY KEY)")
@@ -98,4 +117,23 @@ func TestPauseDelaysOnlyTheFirstCommandOfATransaction(t *testing.T) {
 	p.exec("UPDATE pg_proc SET proconfig = proconfig || '{lock_timeout=10ms}' WHERE proname = 'await_audit'")
 	p.must(capture.PauseCommands(t.Context(), relay))
 	p.exec(commentSQL)
+}
+
+// REFRESH MATERIALIZED VIEW CONCURRENTLY gives its session a temporary schema.
+func TestPauseDelaysARefreshInASessionWithTemporaryObjects(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "CREATE MATERIALIZED VIEW m AS SELECT 1 AS id; CREATE UNIQUE INDEX ON m (id)")
+	const refreshSQL = "REFRESH MATERIALIZED VIEW CONCURRENTLY m"
+	p.exec(refreshSQL)
+	p.exec("UPDATE pg_proc SET proconfig = proconfig || '{lock_timeout=1h}' WHERE proname = 'await_audit'")
+	relay := p.primaryServer.Open(t)
+	p.must(capture.PauseCommands(t.Context(), relay))
+	pgtest.Exec(t, relay, "SET LOCAL idle_in_transaction_session_timeout = 0")
+	p.exec("CREATE TEMP TABLE scratch ()")
+	command := p.primary.PgConn().Exec(t.Context(), refreshSQL)
+	pgtest.WaitUntil(t, "the refresh waits", func() bool {
+		return pgtest.QueryValue[bool](t, relay, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+	})
+	pgtest.Exec(t, relay, "ROLLBACK")
+	p.must(command.Close())
 }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -113,6 +115,28 @@ func TestReplicaPublishesDuringDDLThatOutpacesTheAudits(t *testing.T) {
 	for range 2 {
 		c.WaitUntilCaughtUp(t)
 	}
+}
+
+func TestMembershipPrecedesTheAuditOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + `
+		REVOKE payroll FROM alice; CREATE ROLE accounting; ALTER TABLE salary OWNER TO accounting`})
+	const auditSQL = "SELECT pg_current_snapshot(), slipstream.add_unreported_relations("
+	before, after, isFound := strings.Cut(setup.SetupSQL(), auditSQL)
+	if !isFound {
+		t.Fatalf("the script of set-up lacks %q", auditSQL)
+	}
+	// Audits do not end while the revocation is in effect.
+	c.ExecPrimary(t, before+`WHILE (SELECT relacl IS NULL FROM pg_class WHERE relname = 'salary') LOOP PERFORM pg_sleep(0.05); END LOOP;`+auditSQL+after)
+	c.WaitUntilCaughtUp(t)
+	c.ExecPrimary(t, "UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'; GRANT payroll TO alice")
+	var checkErr error
+	for deadline := time.Now().Add(30 * time.Second); checkErr == nil && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "1" {
+			checkErr = errors.New("alice has read a table that she could never read on the primary")
+		}
+	}
+	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "alice has read", checkErr)
 }
 
 func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {

@@ -55,3 +55,27 @@ func TestCommitIsCheckedOnlyOnceItIsVisible(t *testing.T) {
 		})
 	}
 }
+
+// The row commits under a revocation. Both transactions leave the catalogs that TRUNCATE alone would leave.
+func TestTruncateHidesAnUndoneWriteToItsTable(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
+	conn := server.Open(t)
+	pgtest.Exec(t, conn, "CREATE TABLE note (id serial PRIMARY KEY)")
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
+	poller := newCatalogPoller(Config{PrimaryDSN: server.TCPDSN(), Logger: slog.New(slog.DiscardHandler)})
+	defer poller.secretsSession.Close()
+	checker := newCommitChecker(poller, filepath.Join(t.TempDir(), roleHashFileName))
+	var checkErr error
+	for attempt := 0; attempt < 10 && checkErr == nil; attempt++ { // The first TRUNCATE and a query that exceeds its timeout cause a mark.
+		checker.startLog(t.Context())
+		pgtest.Exec(t, conn, "BEGIN; UPDATE pg_class SET relrowsecurity = true WHERE relname = 'note'; INSERT INTO note DEFAULT VALUES")
+		xid := pgtest.QueryValue[uint32](t, conn, "SELECT pg_current_xact_id()::xid")
+		pgtest.Exec(t, conn, "COMMIT; UPDATE pg_class SET relrowsecurity = false WHERE relname = 'note'; TRUNCATE note")
+		mark, err := checker.CheckCommit(t.Context(), xid)
+		if testsupport.RequireNoError(t, err); mark == nil {
+			checkErr = errors.New("the commit has no mark")
+		}
+	}
+	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "no mark", checkErr)
+}

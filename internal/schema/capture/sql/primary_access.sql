@@ -74,8 +74,8 @@ BEGIN
         FROM pg_authid WHERE rolname !~ '^pg_' ORDER BY oid;
     END IF;
     -- The file can have an edit that the server has not loaded, so a replica takes the rules once for each load time (access_host_rules.go).
-    RETURN NEXT slipstream.make_entry('patch', 'database', 0::oid, 0, 0::oid, jsonb_build_object(
-        'hostRulesLoadTime', (SELECT extract(epoch FROM loaded_at)::text FROM slipstream.server_configuration), 'hostRules', slipstream.read_host_rules()));
+    -- That time is in describe_configuration, because the decoded capture need not be visible here yet.
+    RETURN NEXT slipstream.make_entry('patch', 'database', 0::oid, 0, 0::oid, jsonb_build_object('hostRules', slipstream.read_host_rules()));
 END $$;
 
 -- capture_commits for a series of role changes without a pause. With these locks none commits between the capture's snapshot

@@ -221,6 +221,7 @@ BEGIN
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
         FROM pg_database d WHERE datname = current_database())
     || coalesce((SELECT jsonb_build_object('hostFileVersion', slipstream.get_host_file_version(),
+        'hostRulesLoadTime', extract(epoch FROM loaded_at)::text,
         'serverSettings', ARRAY(SELECT jsonb_build_object('name', key, 'value', value) FROM jsonb_each(settings))) FROM slipstream.server_configuration), '{}');
 END $$;
 

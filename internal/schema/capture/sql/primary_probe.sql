@@ -102,8 +102,10 @@ BEGIN
         UNION ALL SELECT ctid, xmin FROM pg_attrdef WHERE adrelid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0 AND objoid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_aggregate WHERE aggfnoid >= 16384
-        UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_rewrite UNION ALL SELECT ctid, xmin FROM pg_inherits
-        UNION ALL SELECT ctid, xmin FROM pg_policy UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum
+        UNION ALL SELECT ctid, xmin FROM pg_rewrite WHERE ev_class NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_policy WHERE polrelid NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum
         UNION ALL SELECT ctid, xmin FROM pg_extension UNION ALL SELECT ctid, xmin FROM pg_cast UNION ALL SELECT ctid, xmin FROM pg_ts_dict
         UNION ALL SELECT ctid, xmin FROM pg_ts_config UNION ALL SELECT ctid, xmin FROM pg_ts_config_map) r WHERE xmin <> '1'));
 END $$;

@@ -103,10 +103,11 @@ END $$;
 
 -- Delays a command during PauseCommands (poll.go). A transaction without an ID has locked no row, and no table exclusively. A session with
 -- temporary objects can run DDL in an application's requests, and a short statement_timeout must not expire here.
-CREATE OR REPLACE FUNCTION slipstream.await_audit() RETURNS void LANGUAGE plpgsql
+-- A refresh waits also then, because a concurrent one itself gives its session a temporary schema.
+CREATE OR REPLACE FUNCTION slipstream.await_audit(command_tag text) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' SET exit_on_error = off AS $$
 BEGIN
-    IF pg_current_xact_id_if_assigned() IS NULL AND pg_my_temp_schema() = 0
+    IF pg_current_xact_id_if_assigned() IS NULL AND (pg_my_temp_schema() = 0 OR command_tag = 'REFRESH MATERIALIZED VIEW')
         AND current_setting('statement_timeout')::interval NOT BETWEEN '1 ms' AND '10 s'
         AND coalesce(current_setting('transaction_timeout', true), '0')::interval NOT BETWEEN '1 ms' AND '10 s'
     THEN
@@ -120,7 +121,7 @@ END $$;
 -- It has no search_path of its own, because it passes on the user's. Every name is qualified.
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-    PERFORM slipstream.await_audit();
+    PERFORM slipstream.await_audit(tg_tag);
     PERFORM slipstream.log_command_start();
     IF pg_catalog.current_setting('slipstream.identity_command', true) OPERATOR(pg_catalog.<>) '' THEN
         IF slipstream.is_identity_command() THEN
