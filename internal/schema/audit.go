@@ -155,8 +155,9 @@ func (r *reconciler) checkUnknownRow(ctx context.Context, e *description.Entry, 
 		return err
 	}
 	parents := []uint32{e.Parent, choose(e.Class == description.ClassInheritance, e.OID, 0)}
+	parentClass := choose(e.Class == description.ClassLabel || e.Class == description.ClassCheck, description.ClassType, description.ClassRelation)
 	for _, oid := range slices.DeleteFunc(parents, func(oid uint32) bool { return oid == 0 }) {
-		if parent, err := r.find(ctx, description.ObjectKey{Class: choose(e.Class == description.ClassLabel, description.ClassType, description.ClassRelation), OID: oid}); parent == nil || parent.Member {
+		if parent, err := r.find(ctx, description.ObjectKey{Class: parentClass, OID: oid}); parent == nil || parent.Member {
 			return err
 		}
 	}

@@ -91,6 +91,7 @@ func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
 		"CREATE OR REPLACE VIEW cheap AS SELECT id FROM item WHERE price < 6", "ALTER VIEW cheap SET (security_barrier)",
 		"ALTER POLICY own ON item USING (false)", "UPDATE pg_policy SET polroles = ARRAY['alice'::regrole::oid]", "CREATE POLICY added ON item AS RESTRICTIVE USING (false)",
 		"ALTER FUNCTION get_rate SECURITY DEFINER", "CREATE FUNCTION length(int) RETURNS int RETURN 0", "CREATE DOMAIN added AS int",
+		"ALTER DOMAIN code ADD CHECK (VALUE <> 'x')",
 		"ALTER TYPE mood ADD VALUE 'calm'", "CREATE CAST (mood AS int) WITH INOUT", "CREATE OPERATOR ## (LEFTARG = int, RIGHTARG = int, FUNCTION = int4pl)",
 		"CREATE EXTENSION citext", "ALTER TABLE item ADD added int DEFAULT 1", "ALTER TABLE item DROP c", "ALTER TABLE counter ALTER amount DROP NOT NULL",
 		"ALTER TABLE counter DROP CONSTRAINT counter_pkey, ADD PRIMARY KEY (amount)", "ALTER TABLE item ENABLE ROW LEVEL SECURITY",
@@ -154,5 +155,22 @@ func TestAuditIgnoresDropsAndSeedsAfterItsSnapshot(t *testing.T) {
 		other.exec("COMMIT")
 		p.must(p.replayLog())
 		p.checkMatch()
+	}
+}
+
+func TestAuditAcceptsTheDomainChecksOfOrdinaryCommands(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TYPE point_pair AS (a int, b int); CREATE TABLE holder (id int PRIMARY KEY, a int); CREATE UNLOGGED TABLE absent (a int)")
+	for _, sql := range []string{
+		"CREATE DOMAIN ordered AS point_pair CONSTRAINT k CHECK ((VALUE).a < (VALUE).b)", "CREATE DOMAIN held AS holder CHECK ((VALUE).a > 0)",
+		"ALTER TYPE point_pair ALTER ATTRIBUTE a TYPE bigint", "ALTER TABLE holder ALTER a TYPE bigint",
+		"ALTER DOMAIN ordered ADD CONSTRAINT late CHECK ((VALUE).a > 0) NOT VALID", "ALTER DOMAIN ordered VALIDATE CONSTRAINT late",
+		"ALTER DOMAIN ordered RENAME CONSTRAINT late TO renamed", "CREATE SCHEMA other; ALTER DOMAIN ordered SET SCHEMA other",
+		"CREATE DOMAIN refused AS absent CHECK ((VALUE).a > 0)", "ALTER DOMAIN refused ADD CHECK ((VALUE).a < 9)",
+		"CREATE DOMAIN pg_temp.temporary AS int CHECK (VALUE > 0)", "ALTER DOMAIN information_schema.cardinal_number ADD CHECK (true)",
+		"CREATE EXTENSION earthdistance CASCADE", "ALTER DOMAIN earth ADD CHECK (true)", "ALTER EXTENSION earthdistance DROP DOMAIN earth",
+	} {
+		p.run(sql)
+		p.run("SELECT")
 	}
 }

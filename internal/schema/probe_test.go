@@ -82,8 +82,10 @@ func TestAuditFindsConversionOfAColumnWithAMissingValue(t *testing.T) {
 func TestClusterAndAnUnchangedColumnRowHideAConversion(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	p.run("ALTER TABLE t ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT")
-	p.execWithoutTriggers("ALTER TABLE t ALTER a TYPE int USING a * 2")
+	// Some servers record each change of a column's type in its options, which would reveal the conversion.
+	const clearOptionsSQL = "; UPDATE pg_attribute SET attoptions = NULL WHERE attrelid = 't'::regclass AND attname = 'a'"
+	p.run("ALTER TABLE t ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT" + clearOptionsSQL)
+	p.execWithoutTriggers("ALTER TABLE t ALTER a TYPE int USING a * 2" + clearOptionsSQL)
 	p.execWithoutTriggers("COMMIT; CLUSTER t USING t_pkey; ALTER TABLE t ALTER a SET STORAGE PLAIN; COMMIT")
 	p.run("SELECT")
 	p.copyTables()
