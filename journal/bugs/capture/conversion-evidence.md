@@ -15,9 +15,11 @@ Reading the rule for what it assumed gave these cases, and a test of each failed
 **Unaudited catalogs.** Probes and audits now read `pg_aggregate`, `pg_attrdef`, `pg_description` and all of `pg_index`. A changed aggregate or generation expression causes a seed. Defaults and comments follow in place,
 because they need no lock. Deparsing an index does, so a replica requests those. Dropping an unlisted index at once would be wrong, since `REINDEX CONCURRENTLY` changes OIDs.
 
+A domain's new `CHECK` constraint was audited but ignored, because the replica looked for its parent among the relations. Casts then accepted values that the primary rejects. It now causes a seed.
+
 **Cost.** A table without a TOAST table is copied needlessly if it has a column with a missing value and no default, and `CLUSTER` is not the first command of its transaction, or a command waits for its `VACUUM FULL`.
 So is one that release 76adb19 described, once, if it has a column privilege and `REASSIGN OWNED` follows a rewrite.
 
 **Cannot be closed.** For such a column, take a conversion, and then a transaction with `CLUSTER` and a command that writes the column's row unchanged, all without event triggers and between two audits.
-Its last command gets the ID with which `CLUSTER` would have cleared the missing value, so the catalogs equal those after `CLUSTER` alone (by reading). Without the excuse, each ordinary `VACUUM FULL` of such a table would cause a copy.
+Its last command gets the ID with which `CLUSTER` would have cleared the missing value, so the catalogs equal those after `CLUSTER` alone (`TestClusterAndAnUnchangedColumnRowHideAConversion`). Without the excuse, each ordinary `VACUUM FULL` of such a table would cause a copy.
 A description from before this change has no hash of its generation expression, so a direct write to that is not found.

@@ -20,3 +20,6 @@ Set-up drops the earlier table and empties the column, which stays because dropp
 Any local account could subscribe to a relay without a token, and so receive rows and verifiers. TCP has no `SO_PEERCRED`, so the relay asks the kernel who owns the client's socket.
 `sock_diag` answers in constant time. `/proc/net/tcp` lists every socket, and is the fallback. A closed socket reports user 0, so one without an inode counts as unknown.
 A required token would have broken the quick start.
+
+The first version read the load time together with the rules, when the relay decoded the capture. A commit is decoded before it is visible, so that could be the previous
+load time, and replicas then kept their outdated rules until the next capture. One run of `TestLoginRulesFollowThePrimary` failed with that symptom. The load time is no secret, and is now part of the capture.

@@ -42,7 +42,26 @@ A cell has the rounds that leaked the row, and the median and maximum lag in sec
 | 20 `ALTER TABLE` a second | 3,000 | **1**; 0.32, 0.77 | 0; **40, 67** | 0; 0.62, 0.68 |
 
 Among 3,000 tables a probe took 8 ms instead of 5, and 60 to 130 ms instead of 23 after a `TRUNCATE`, because it now reads `pg_attribute` then. An audit took about 75 ms in both.
-How much the delay slows a migration was not measured.
+
+A migration of 200 statements (`CREATE TABLE`, `ADD COLUMN`, `CREATE INDEX`, `COMMENT`), each in its own transaction, beside 100 updates a second. All nodes shared three CPUs of a
+loaded machine, with PostgreSQL 18. A cell has the range of the migration's seconds, and then of the seconds until the replica had all of it. The wal source has no delay, and is the control.
+
+| Source | Other tables | Runs | bbbd2b3 | Chosen |
+|---|---|---|---|---|
+| pgoutput | 2 | 6 | 2.0 to 2.2; 1.1 to 1.5 | 2.7 to 4.0; 2.2 to 2.7 |
+| pgoutput | 1,001 | 3 | 3.1 to 4.1; 0.7 to 0.9 | 4.0 to 5.0; 1.0 to 2.8 |
+| wal | 2 | 3 | 1.8 to 2.8; 1.2 to 1.5 | 2.1 to 2.3; 2.4 to 2.8 |
+
+So the median migration takes 1.3 to 1.4 times as long on pgoutput, against 1.1 on wal. The replica's longer time shows on both sources, so the delay is not its cause.
+With the relay stopped by `SIGSTOP` during a pause, each of two sessions waited 2 s twice, until the primary ended the idle transaction. No statement failed.
+
+An independent tester (a model) found two ordinary loops that the delay did not reach, because their sessions have a temporary schema. A cell has the waits of reads that demand no staleness.
+
+| Loop | bbbd2b3 | Before | After | Change |
+|---|---|---|---|---|
+| `REFRESH MATERIALIZED VIEW CONCURRENTLY` | 0.3 to 0.6 s | Refused after 4 s | 0.7 to 0.8 s | A refresh waits in any session. |
+| Create and drop a temporary view | 0.1 to 0.3 s | 0.1 to 0.8 s | 0.1 s | The probe omits the rules, policies and parents of temporary relations. |
+| `REFRESH MATERIALIZED VIEW` | 0.2 to 0.7 s | 1.5 to 3.3 s | 1.3 to 2.5 s | None. The cause was not looked for. |
 
 ## Wrong guesses
 
@@ -51,7 +70,8 @@ How much the delay slows a migration was not measured.
 
 ## Limits
 
-- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. Finding it would need an audit after each `TRUNCATE`.
+- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. Finding it would need an audit after each `TRUNCATE`. `TestTruncateHidesAnUndoneWriteToItsTable` is its expected failure.
 - A direct write to `pg_attribute` or `pg_index` alone is still found through its invalidation. A probe in the microseconds before that message finds it one check later. Reading `pg_locks` in each check would close this, but stalls the lock manager beside a large dump.
-- A capture of roles is not checked, so a new membership can precede the audit of a direct write in the same transaction.
+- A capture of roles is not checked, so a new membership can precede the audit of a direct write in the same transaction (`TestMembershipPrecedesTheAuditOfItsTransaction`).
+  Marking such a capture would need a probe and a state of its own, and would leave the converse: an audit that precedes the capture of a revoked membership (by reading).
 - Replicas are stale while a commit awaits a synchronous standby. `TestCommitThatAwaitsAStandbyIsPublishedOnceItIsVisible` replaces the test that expected the opposite.
