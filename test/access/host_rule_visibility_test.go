@@ -59,9 +59,9 @@ func TestHostRulesAreHiddenFromReadingRoles(t *testing.T) {
 		}
 	}
 
-	c.exec("ALTER ROLE backup SET app.token = 'hidden_value'", "REVOKE SELECT ON pg_roles, pg_user, pg_db_role_setting FROM PUBLIC")
-	c.checkReplica(formatLogin("analyst"), "SELECT rolconfig FROM pg_roles WHERE rolname = 'backup'", "{app.token=hidden_value}")
-	if relations := c.listRevealingRelations(c.replicaDSN+formatLogin("app"), "hidden_value"); relations != nil {
+	c.exec("ALTER ROLE backup SET app.token = 'token_7f3a9c'", "REVOKE SELECT ON pg_roles, pg_user, pg_db_role_setting FROM PUBLIC")
+	c.checkReplica(formatLogin("analyst"), "SELECT rolconfig FROM pg_roles WHERE rolname = 'backup'", "{app.token=token_7f3a9c}")
+	if relations := c.listRevealingRelations(c.replicaDSN+formatLogin("app"), "token_7f3a9c"); relations != nil {
 		t.Errorf("app reads the settings of another role in %s", relations)
 	}
 
