@@ -2,6 +2,7 @@ package change
 
 // Projection removes stored generated columns from rows. A store computes those, but from PostgreSQL 18 on,
 // pgoutput has to send them for a table with REPLICA IDENTITY FULL, and does not say which columns they are.
+// The rows of a load have that layout too, but must not be projected, because their values can be older than the expressions.
 type Projection struct {
 	// From is the layout with those columns, and To the one without.
 	From, To Layout

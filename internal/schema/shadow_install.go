@@ -55,7 +55,16 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 	if !action.LacksRows && !i.lacksIndexEntries {
 		return nil
 	}
-	_, err = tablestate.RequestCopies(ctx, store, tablestate.CatchUpRequest{From: action.CatchUpFrom}, action.Table)
+	request := tablestate.CatchUpRequest{From: action.CatchUpFrom}
+	if action.IsLoad && action.LacksRows {
+		// A load's generated values can be older than their expressions. A catch-up would drop them, and a copy compares them.
+		if projection, err := tablestate.LoadProjection(ctx, store, i.table); err != nil {
+			return err
+		} else if projection != nil {
+			request.From = 0
+		}
+	}
+	_, err = tablestate.RequestCopies(ctx, store, request, action.Table)
 	return err
 }
 

@@ -40,7 +40,8 @@ func TestKnownNeedlessCopies(t *testing.T) {
 		c.ExecPrimary(t, "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE c int")
 		c.CompareTables(t)
 		testsupport.RequireNoError(t, checkNoCopy("loaded", loadSQL))
-		testsupport.RequireNoError(t, checkNoCopy("loaded", "ALTER TABLE loaded ADD doubled int GENERATED ALWAYS AS (id * 2) STORED"))
+		testsupport.ExpectKnownIssue(t, issue, "loaded was copied",
+			checkNoCopy("loaded", "ALTER TABLE loaded ADD doubled int GENERATED ALWAYS AS (id * 2) STORED"))
 	}
 	for id := range 2 {
 		testsupport.ExpectKnownIssue(t, issue, "signature was copied", checkNoCopy("signature", fmt.Sprintf("INSERT INTO signature VALUES (%d, '')", id)))
