@@ -169,6 +169,24 @@ func TestReplicaIdentityBreaksNoPublicationOfTheUser(t *testing.T) {
 	pgtest.Exec(t, f.conn, "ALTER TABLE listed.t ADD r regclass; UPDATE listed.t SET a = 1")
 }
 
+func TestPublicationOfABusyTableFailsNoUpdate(t *testing.T) {
+	f := newIdentityFixture(t, `CREATE TYPE mood AS ENUM ('sad'); CREATE CAST (mood AS text) WITH INOUT AS IMPLICIT;
+		CREATE TABLE busy (id mood PRIMARY KEY, a int, b int)`)
+	if f.version < 15 {
+		t.Skip("PostgreSQL 14 has no column lists")
+	}
+	const createSQL = "CREATE PUBLICATION mine FOR TABLE busy (id, a)"
+	reader := f.server.Open(t)
+	pgtest.Exec(t, reader, "BEGIN; TABLE busy")
+	if _, err := f.conn.Exec(t.Context(), createSQL); err == nil || !strings.Contains(err.Error(), "table public.busy (SQLSTATE 55P03)") {
+		t.Errorf("%s returned %v beside a reader, expected lock_not_available for public.busy", createSQL, err)
+	}
+	pgtest.Exec(t, f.conn, "UPDATE busy SET a = 1")
+	pgtest.Exec(t, reader, "COMMIT")
+	pgtest.Exec(t, f.conn, createSQL+"; UPDATE busy SET a = 1")
+	f.checkState("busy", refused, "with a column list")
+}
+
 func TestTeardownResetsOnlyItsOwnIdentities(t *testing.T) {
 	f := newIdentityFixture(t, `CREATE TABLE "a ""$1"" b" (a int); CREATE TABLE busy (a int); CREATE TABLE chosen (a int);
 		ALTER TABLE chosen REPLICA IDENTITY FULL; CREATE TABLE relied_on (a int); CREATE PUBLICATION mine FOR TABLE relied_on`)

@@ -168,16 +168,22 @@ END $$;
 
 -- Follows a user's command on a publication, which can reject the updates of a table that has a key and FULL.
 -- The transaction can go on to update the table, so this cannot wait for the commit.
-CREATE OR REPLACE FUNCTION slipstream.revisit_published_tables() RETURNS void LANGUAGE plpgsql AS $$
+-- Returns a table that it could not change, or NULL. Each attempt delays the table's users for at most the lock timeout.
+CREATE OR REPLACE FUNCTION slipstream.revisit_published_tables() RETURNS regclass LANGUAGE plpgsql AS $$
 DECLARE
+    deadline constant timestamptz := clock_timestamp() + interval '2 s';
     keyed_tables oid[];
 BEGIN
     keyed_tables := ARRAY(SELECT objoid FROM pg_description WHERE objoid >= 16384 AND /* is identity marker */
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = objoid AND indisprimary AND indimmediate OFFSET 0)
         AND EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL ('{/* publications */}')));
-    IF keyed_tables <> '{}' THEN
+    WHILE keyed_tables <> '{}' AND clock_timestamp() < deadline LOOP
         PERFORM slipstream.revisit_tables(keyed_tables);
-    END IF;
+        keyed_tables := ARRAY(SELECT jsonb_array_elements_text(
+            slipstream.read_catalogs(format('slipstream.filter_identity_changes(%L)', keyed_tables)))::oid);
+        PERFORM pg_sleep(0.1) WHERE keyed_tables <> '{}';
+    END LOOP;
+    RETURN keyed_tables[1];
 END $$;
 
 -- For a relay.

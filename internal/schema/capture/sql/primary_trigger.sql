@@ -1,4 +1,5 @@
--- The event trigger that emits the descriptions of primary_inspect.sql and updates the publication. It never fails the user's statement.
+-- The event trigger that emits the descriptions of primary_inspect.sql and updates the publication. It never fails the user's statement,
+-- except a command on a publication that would make a table's updates fail.
 
 -- Makes replicas seed again. snapshot and relations are the results of inspect_event, or NULL if that has failed.
 CREATE OR REPLACE FUNCTION slipstream.handle_capture_failure(event text, tag text, snapshot pg_snapshot, relations oid[], failure text)
@@ -68,6 +69,7 @@ DECLARE
     refresh_entries jsonb[];
     exclusive_views oid[];
     released_tables oid[];
+    busy_table regclass;
 BEGIN
     BEGIN
         PERFORM slipstream.update_nesting_level(-1) WHERE tg_event = 'ddl_command_end';
@@ -86,13 +88,17 @@ BEGIN
         BEGIN
             PERFORM slipstream.guard_installation(tg_event, tg_tag);
             IF tg_event = 'ddl_command_end' AND tg_tag IN ('CREATE PUBLICATION', 'ALTER PUBLICATION') THEN
-                PERFORM slipstream.revisit_published_tables();
+                busy_table := slipstream.revisit_published_tables();
             END IF;
         EXCEPTION WHEN OTHERS THEN
             PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, pg_current_snapshot(), '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
         END;
     END IF;
-    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|DEFAULT PRIVILEGES' THEN
+    IF busy_table IS NOT NULL THEN
+        RAISE lock_not_available USING MESSAGE = format('slipstream could not reset the replica identity of table %s', busy_table),
+            DETAIL = 'The table is in use, and the publication would reject its updates under REPLICA IDENTITY FULL.',
+            HINT = 'Retry, or run LOCK TABLE first in the same transaction.';
+    ELSIF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|DEFAULT PRIVILEGES' THEN
         RETURN;
     END IF;
     BEGIN
