@@ -127,3 +127,29 @@ func TestRowIndexFollowsTheTypesOfItsLeadingColumns(t *testing.T) {
 	}
 	checkUndisturbed(t, c)
 }
+
+// A mass update repeats such a scan for each batch, and so takes quadratic time.
+func TestKnownIssueUnindexedColumnsMakeAnUpdateReadAllRows(t *testing.T) {
+	t.Parallel()
+	const rowCount = 2000
+	c := clustertest.Start(t, clustertest.Options{Fixture: fmt.Sprintf(`CREATE TYPE pair AS (a int, b int);
+		CREATE TABLE indexed AS SELECT 0 AS amount, n::text AS value FROM generate_series(1, %d) n;
+		CREATE TABLE composite AS SELECT amount, (value::int, 0)::pair AS value FROM indexed`, rowCount)})
+	store := c.ConnectStore(t, 0)
+	checkUpdate := func(table string) error {
+		getStatistic := func(expression string) int {
+			return pgtest.QueryValue[int](t, store, "SELECT "+expression+" FROM pg_stat_user_tables WHERE relid = $1::text::regclass", table)
+		}
+		c.ExecPrimary(t, "UPDATE "+table+" SET amount = 1 WHERE ctid = '(0,1)'")
+		pgtest.WaitUntil(t, "the store has reported the update of table "+table, func() bool {
+			c.ExecPrimary(t, "INSERT INTO "+table+" VALUES (2, NULL)") // A backend reports its statistics only after a transaction.
+			return getStatistic("n_tup_del") == 1
+		})
+		if readCount := getStatistic("idx_tup_fetch + CASE idx_scan WHEN 0 THEN seq_tup_read ELSE 0 END"); readCount >= rowCount {
+			return fmt.Errorf("an update of one row of table %s read %d rows, expected fewer than %d", table, readCount, rowCount)
+		}
+		return nil
+	}
+	testsupport.RequireNoError(t, checkUpdate("indexed"))
+	testsupport.ExpectKnownIssue(t, "Quadratic updates without a key", "composite read", checkUpdate("composite"))
+}
