@@ -317,6 +317,14 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 		unavailable = append(unavailable,
 			admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason, IsUnexpected: isUnexpected})
 	}
+	parents, err := tablestate.ListRefusedParents(ctx, conn)
+	if err != nil {
+		return err
+	}
+	for _, parent := range parents {
+		unavailable = append(unavailable, admin.TableStatus{
+			Name: parent.Name, State: string(tablestate.Unreplicated), Reason: parent.Reason, IsUnexpected: parent.IsUnexpected})
+	}
 	problems, err := tablestate.ListProblems(ctx, conn)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -116,7 +117,8 @@ func (r *reconciler) compareSelection(ctx context.Context) error {
 		Schemas, Names [][]byte
 	}
 	tables, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[selection],
-		"SELECT id, is_selected, l.* FROM slipstream.table_state, LATERAL ("+lineageSQL+") l WHERE is_leaf")
+		"SELECT id, is_selected, l.* FROM slipstream.table_state, LATERAL ("+lineageSQL+") l WHERE is_leaf OR cause = $1",
+		tablestate.CauseDefinition) // The status of a refused partitioned table depends on the patterns too.
 	for _, table := range tables {
 		if table.IsSelected != r.options.selects(table.Schemas, table.Names) {
 			r.touchTable(table.ID)

@@ -45,6 +45,8 @@ func TestStatusFailsOnlyForARefusalThatNobodyChose(t *testing.T) {
 		{"ALTER TABLE item REPLICA IDENTITY NOTHING", "  table public.item is unreplicated", 0},
 		{"ALTER TABLE item DROP relation, REPLICA IDENTITY DEFAULT, ADD doubled int GENERATED ALWAYS AS (twice(id)) STORED",
 			"--exclude-table", 1},
+		{"DROP TABLE item; CREATE TABLE event (id int) PARTITION BY LIST (twice(id))",
+			"warning: table public.event is unreplicated: its partition key", 1},
 	} {
 		c.ExecPrimary(t, step.sql)
 		pgtest.WaitUntil(t, "status has "+step.text, func() bool {
@@ -52,4 +54,12 @@ func TestStatusFailsOnlyForARefusalThatNobodyChose(t *testing.T) {
 			return result.status == step.status && strings.Contains(result.stdout, step.text)
 		})
 	}
+	replica := c.Replicas[0]
+	testsupport.RequireNoError(t, replica.Stop())
+	replica.Arguments = append(replica.Arguments, "--exclude-table", "event")
+	testsupport.RequireNoError(t, replica.Start())
+	pgtest.WaitUntil(t, "status accepts the excluded partitioned table", func() bool {
+		result := runSlipstream(t, "status", "--admin-url", c.Relays[0].AdminURL())
+		return result.status == 0 && strings.Contains(result.stdout, "  table public.event is unreplicated")
+	})
 }

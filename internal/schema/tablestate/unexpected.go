@@ -23,3 +23,26 @@ func ListUnexpectedRefusals(ctx context.Context, store *pgx.Conn) ([]change.Tabl
 	}
 	return ids, nil
 }
+
+// RefusedParent is a partitioned table that is refused for its own definition. Its partitions can be readable.
+type RefusedParent struct {
+	// Name has the format of Table.FormatName.
+	Name, Reason string
+	// IsUnexpected is set unless the replica's patterns exclude the table.
+	IsUnexpected bool
+}
+
+// ListRefusedParents returns the refused tables that LoadUnavailableTables omits, because they have no rows of their own.
+func ListRefusedParents(ctx context.Context, store *pgx.Conn) ([]RefusedParent, error) {
+	parents, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[RefusedParent], `
+		SELECT nspname || '.' || relname, reason, is_selected FROM slipstream.table_state,
+			LATERAL (SELECT relname, relnamespace FROM pg_catalog.pg_class WHERE oid = store_oid OFFSET 0) c,
+			LATERAL (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace OFFSET 0) n
+		WHERE NOT is_leaf AND state = 'unreplicated' AND EXISTS (
+			SELECT FROM slipstream.object WHERE class = 'relation' AND oid = id AND definition ->> 'kind' = 'p')
+		ORDER BY id`)
+	if err != nil {
+		return nil, fmt.Errorf("list the refused partitioned tables: %w", err)
+	}
+	return parents, nil
+}
