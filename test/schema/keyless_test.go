@@ -143,9 +143,9 @@ func TestKnownIssueUnindexedColumnsMakeAnUpdateReadAllRows(t *testing.T) {
 		c.ExecPrimary(t, "UPDATE "+table+" SET amount = 1 WHERE ctid = '(0,1)'")
 		pgtest.WaitUntil(t, "the store has reported the update of table "+table, func() bool {
 			c.ExecPrimary(t, "INSERT INTO "+table+" VALUES (2, NULL)") // A backend reports its statistics only after a transaction.
-			return getStatistic("n_tup_del") == 1
+			return getStatistic("n_tup_del") == 1 && getStatistic("idx_scan") > 0
 		})
-		if readCount := getStatistic("idx_tup_fetch + CASE idx_scan WHEN 0 THEN seq_tup_read ELSE 0 END"); readCount >= rowCount {
+		if readCount := getStatistic("idx_tup_fetch"); readCount >= rowCount {
 			return fmt.Errorf("an update of one row of table %s read %d rows, expected fewer than %d", table, readCount, rowCount)
 		}
 		return nil
