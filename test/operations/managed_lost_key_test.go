@@ -64,3 +64,21 @@ func TestKeylessTablesArePublishedWithoutSuperuser(t *testing.T) {
 		t.Errorf("Teardown returned %v, and %s still have REPLICA IDENTITY FULL", err, actual)
 	}
 }
+
+// On PostgreSQL 18 each of these commands has to take its table out of publication slipstream, whose lock lasts until the commit.
+func TestConcurrentGeneratedColumnsFailNoUpdateWithoutSuperuser(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
+	conn, job, dsn := server.Open(t), server.Open(t), server.TCPDSN()+"&user=administrator"
+	pgtest.Exec(t, conn, managedFixture)
+	pgtest.Exec(t, conn, "SET ROLE app; CREATE TABLE a (id int); CREATE TABLE b (id int)")
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), dsn))
+	testsupport.RequireNoError(t, (&setup.IdentityUpdater{Policy: capture.KeylessReplicate}).UpdateAll(t.Context(), dsn))
+	pgtest.Exec(t, job, "BEGIN; ALTER TABLE a ADD doubled int GENERATED ALWAYS AS (id * 2) STORED; UPDATE a SET id = 1")
+	_, err := conn.Exec(t.Context(), "ALTER TABLE b ADD doubled int GENERATED ALWAYS AS (id * 2) STORED; UPDATE b SET id = 1")
+	if pgtest.QueryValue[int](t, conn, "SELECT current_setting('server_version_num')::int") < 180000 {
+		testsupport.RequireNoError(t, err)
+		return
+	}
+	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", `cannot update table "b"`, err)
+}
