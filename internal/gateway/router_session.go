@@ -67,6 +67,14 @@ func (s *session) attachSession(attach routerlink.Attach) {
 		s.abort(convertError(err))
 		return
 	}
+	if s.router.hasLocalFormats { // The store can have analyzed a statement again under them, whose constants the next session would get.
+		s.rollbackBlock()
+		if s.backend.queueBoundaryCommand("DISCARD PLANS"); !s.drain() {
+			s.abort(pgwire.NewError(pgerrcode.ConnectionFailure, "could not discard the plans of the connection's previous session"))
+			return
+		}
+		s.router.hasLocalFormats = false
+	}
 	s.statements.remove("")
 	s.settings.minPositionStatedAt = snapshot.Now() // An equal value of another session can be from another timeline.
 	if attach.IsFailed || attach.Interruption != nil {

@@ -27,6 +27,8 @@ type settingChanges struct {
 	hasChangedSettings bool
 	// hasLocalSettings is set from an assignment of a built-in parameter to the end of its transaction.
 	hasLocalSettings bool
+	// hasLocalFormats is set from a local assignment of one of formatSettingNames to the next Attach.
+	hasLocalFormats bool
 	// analysisSettings is that part of the last export.
 	analysisSettings routerlink.Settings
 	// hasUnreportedCommit is set if such a change has been committed.
@@ -39,6 +41,9 @@ type settingChanges struct {
 	placeholders map[string]bool
 }
 
+// formatSettingNames are the parameters that give a constant its value. SET TIME ZONE has the name "time".
+var formatSettingNames = []string{"time", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls"}
+
 var placeholderNamePattern = regexp.MustCompile(`^[a-z0-9_$.]{1,127}$`)
 
 func (c *settingChanges) noteCommit() { c.hasUnreportedCommit = c.hasChangedSettings }
@@ -49,6 +54,7 @@ func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
 		if assignment.Name.IsKnown {
 			name := statement.LowerASCII(assignment.Name.Value)
 			c.hasLocalSettings = c.hasLocalSettings || !strings.Contains(name, ".")
+			c.hasLocalFormats = c.hasLocalFormats || assignment.IsLocal && slices.Contains(formatSettingNames, name)
 			c.noteName(name)
 		}
 	}

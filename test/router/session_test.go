@@ -162,8 +162,10 @@ func testStatementKeepsItsSettings(t *testing.T, f *fleet) {
 	first.prepare("midnight", sql)
 	second.prepare("midnight", sql)
 	expected := first.query("EXECUTE midnight")
-	second.query("SET TIME ZONE 9; DISCARD PLANS; EXECUTE midnight")
-	first.expect("EXECUTE midnight", expected)
+	for _, scope := range []string{"LOCAL", "SESSION"} {
+		second.query("BEGIN; SET " + scope + " TIME ZONE 9; DISCARD PLANS; EXECUTE midnight; COMMIT")
+		first.expect("EXECUTE midnight", expected)
+	}
 }
 
 func testUnnamedStatementFollows(t *testing.T, f *fleet) {

@@ -14,7 +14,7 @@ one had parsed. The same omission changed a statement after a move (`standard_co
 | **The settings are part of the definition** | The router assigns them before it prepares. The gateway reads them only if the transaction has assigned a parameter. |
 
 The store also analyzes a statement again after an invalidation, so a connection keeps none when its next client has other such settings.
-Two clients that prepare under equal settings, and execute under different `SET LOCAL` ones, can still get each other's repeated analysis.
+The router does not see `SET LOCAL`, so after a local time zone or format the gateway discards its plans at the next hand-over.
 
 ## Computed SET and PREPARE were lost at a move
 
