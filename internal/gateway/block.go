@@ -25,7 +25,7 @@ const (
 	beginStagingSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 )
 
-const verifySQL = "SELECT * FROM slipstream.describe_transaction()"
+const verifySQL = "SELECT * FROM slipstream.describe_transaction($1)"
 
 // block is a read-only transaction block in a session's backend. A reading block has imported the
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
@@ -415,7 +415,7 @@ func (s *session) verifyBlock() bool {
 		return !s.hasError
 	}
 	current.isUnverified, current.hasUncheckedEffects, current.needsCommitCheck, current.isImportable = false, false, false, false
-	s.backend.queueCommand(command{sql: verifySQL}, responseCollect)
+	s.backend.queueCommand(s.bindTraceKey(verifySQL), responseCollect)
 	return s.finishVerification()
 }
 

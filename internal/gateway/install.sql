@@ -58,10 +58,13 @@ BEGIN
 END $$;
 
 DROP FUNCTION IF EXISTS slipstream.describe_transaction(text[]), slipstream.trace_plans(), slipstream.print_plans(),
-    slipstream.read_call_counters(oid[]), slipstream.list_unconvertible_names(), slipstream.is_convertible(text), slipstream.list_missing_functions();
+    slipstream.read_call_counters(oid[]), slipstream.list_unconvertible_names(), slipstream.is_convertible(text), slipstream.list_missing_functions(),
+    slipstream.describe_transaction(), slipstream.end_trace(), slipstream.report_trace(boolean, boolean),
+    slipstream.begin_trace(boolean, boolean);
 
 -- The state that the gateway verifies. It does not depend on the client's privileges on built-in objects.
-CREATE OR REPLACE FUNCTION slipstream.describe_transaction(OUT transaction_id text, OUT read_only text, OUT isolation text, OUT held_cursors text,
+CREATE OR REPLACE FUNCTION slipstream.describe_transaction(trace_key text,
+    OUT transaction_id text, OUT read_only text, OUT isolation text, OUT held_cursors text,
     OUT has_run_set_command boolean, OUT max_staleness text, OUT min_lsn text, OUT wait_timeout text, OUT confirm_min_lsn text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -75,30 +78,31 @@ BEGIN
     wait_timeout := slipstream.current_setting('slipstream_session.wait_timeout', false);
     confirm_min_lsn := slipstream.current_setting('slipstream_session.confirm_min_lsn', false);
     IF slipstream.current_setting('debug_print_rewritten', false) = 'on' THEN -- after RESET ALL
-        PERFORM slipstream.end_trace();
+        PERFORM slipstream.end_trace(trace_key);
     END IF;
 END $$;
 
 -- The reports are those that plantrace/collector.go reads. The SET clause keeps them from the client, whose encoding could reject their context.
-CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SET client_min_messages = error AS $$
+-- trace_key is the session's secret, which distinguishes the gateway's calls from a client's.
+CREATE OR REPLACE FUNCTION slipstream.end_trace(trace_key text) RETURNS void LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
-    RAISE LOG 'slipstream report: mark' USING ERRCODE = 'SS0A1';
+    RAISE LOG 'slipstream report: mark %', trace_key USING ERRCODE = 'SS0A1';
     SET debug_print_rewritten = off;
     SET debug_print_plan = off;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.report_trace(has_plans boolean, has_large_objects boolean) RETURNS void
+CREATE OR REPLACE FUNCTION slipstream.report_trace(trace_key text, has_plans boolean, has_large_objects boolean) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = error
-AS $$ BEGIN RAISE LOG 'slipstream report: trace % %', has_plans, has_large_objects USING ERRCODE = 'SS0A1'; END $$;
+AS $$ BEGIN RAISE LOG 'slipstream report: trace % % %', has_plans, has_large_objects, trace_key USING ERRCODE = 'SS0A1'; END $$;
 
 -- Until slipstream.end_trace, makes the backend log each new query tree. Plans are optional, because they contain the values of parameters.
 -- is_lossy means that the client's encoding lacks characters of the database's, so that a copy of a tree for the client could raise an error.
-CREATE OR REPLACE FUNCTION slipstream.begin_trace(has_plans boolean, is_lossy boolean) RETURNS void
+CREATE OR REPLACE FUNCTION slipstream.begin_trace(trace_key text, has_plans boolean, is_lossy boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     has_large_objects boolean := slipstream.has_large_objects();
 BEGIN
-    PERFORM slipstream.end_trace();
+    PERFORM slipstream.end_trace(trace_key);
     IF is_lossy AND slipstream.current_setting('client_min_messages', false) ~ '^(debug|log)' THEN
         SET LOCAL client_min_messages = notice;
     END IF;
@@ -107,7 +111,7 @@ BEGIN
     END IF;
     SET LOCAL debug_pretty_print = off;
     SET LOCAL debug_print_rewritten = on;
-    PERFORM slipstream.report_trace(has_plans, has_large_objects);
+    PERFORM slipstream.report_trace(trace_key, has_plans, has_large_objects);
 END $$;
 
 -- The planner reduces a call with a constant name to the built-in function or to a constant. It always inlines the outer bodies, which use each argument once.

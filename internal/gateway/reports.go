@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -32,7 +33,7 @@ var traceDefaults = map[string]string{
 
 const (
 	notificationTraceSetting = "trace_notify"
-	endTraceSQL              = "SELECT slipstream.end_trace()"
+	endTraceSQL              = "SELECT slipstream.end_trace($1)"
 )
 
 var declareWord = getNameWord("declare")
@@ -44,6 +45,8 @@ type backendReports struct {
 	subscription *serverlog.Subscription
 	// collector runs on any goroutine. The session uses it only inside Collect.
 	collector plantrace.Collector
+	// keyArguments ends a Bind message whose only parameter is collector.TraceKey.
+	keyArguments string
 	// isOutdated is set by a read from the backend.
 	isOutdated bool
 	pending    []*plantrace.Findings
@@ -59,18 +62,26 @@ type backendReports struct {
 
 // subscribeToReports requires an idle backend.
 func (s *session) subscribeToReports() {
+	key := rand.Text()
+	s.reports.collector.TraceKey = key
+	s.reports.keyArguments = "\x00\x00\x00\x01" + pgwire.EncodeUint32(uint32(len(key))) + key + "\x00\x00"
 	s.reports.collector.IsStricter = isStricterValue
 	s.reports.collector.InspectCommand = func(text []byte) uint32 { return uint32(findCodeEffects(text)) }
 	s.reports.subscription = s.server.config.StoreLog.Subscribe(s.backend.processID, s.reports.collector.Consume)
 }
 
+// bindTraceKey passes the session's key as $1 of sql. In the text, pg_stat_activity would show it.
+func (s *session) bindTraceKey(sql string) command {
+	return command{sql: sql, parameterTypes: pgwire.NoParameterTypes, arguments: s.reports.keyArguments}
+}
+
 // queueMark runs sql, which calls slipstream.end_trace once. possible and reached describe the statement that follows.
 func (s *session) queueMark(sql string, possible, reached statementEffects) {
-	s.backend.queueRowQuery(sql, func([]string) {
+	s.backend.queueCommand(s.bindTraceKey(sql), responseDiscard).consume = func([]byte) {
 		r := &s.reports
 		s.applyFindings()
 		r.answeredMarkCount, r.possibleEffects, r.reachedEffects = r.answeredMarkCount+1, possible, reached
-	})
+	}
 	s.backend.requests[len(s.backend.requests)-1].isMark = true
 }
 
@@ -86,7 +97,8 @@ func (s *session) queueTrace(found statementEffects) {
 		s.reports.checkedIndex = s.definitionIndex
 	}
 	s.notePlannedEffects(found)
-	s.queueMark("SELECT slipstream.begin_trace("+arguments[hasPlans]+", "+arguments[s.canConversionFail()]+")", found, current.directEffects)
+	sql := "SELECT slipstream.begin_trace($1, " + arguments[hasPlans] + ", " + arguments[s.canConversionFail()] + ")"
+	s.queueMark(sql, found, current.directEffects)
 }
 
 // refusableEffects are those of the definitions whose query trees can cause a refusal.

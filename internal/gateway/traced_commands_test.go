@@ -134,3 +134,25 @@ func TestRefusalKeepsTheEarlierResultsOfAPipeline(t *testing.T) {
 		}
 	}
 }
+
+func TestClientCannotEndOrRestartTheTrace(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.exec(readRefusalFunction(t))
+	r.define(catchingSQL + `CREATE TABLE guarded AS TABLE counter; ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY p ON guarded USING (xmax = 0);
+		CREATE FUNCTION log_report(report text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN RAISE LOG 'slipstream report: %', report USING ERRCODE = 'SS0A1'; END $$`)
+	client := r.connect(noWaitKeywords)
+	for _, call := range []string{
+		"log_report('mark')", "log_report('trace t f')", "slipstream.end_trace('')", "slipstream.end_trace(NULL)",
+		"slipstream.begin_trace('key', true, false)", "slipstream.report_trace('key', true, false)", "slipstream.describe_transaction('key')",
+	} {
+		client.expectWithArguments("SELECT catch($1)", []string{"SELECT " + call}, "!0A000 I")
+		client.send(append(makeExtendedQuery("SELECT catch($1), catch('TABLE gua' || 'rded')", "SELECT "+call), &pgproto3.Sync{})...)
+		client.expectResponse("a policy after "+call, "!0A000 I", "!55000 I")
+	}
+	client.expectInBothProtocols("SELECT slipstream.end_trace(''), value FROM counter", "!0A000 I")
+	client.expectPipeline([]string{readCounter, "SELECT log_report('mark')", "TABLE caught"}, "1 !0A000 I")
+	client.expect(readCounter+"; SHOW debug_print_rewritten; TABLE guarded", "1 off !55000 I")
+}

@@ -13,6 +13,7 @@ import (
 
 var (
 	errNotification = pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot execute LISTEN or NOTIFY on a replica")
+	errClientCall   = pgwire.NewError(pgerrcode.FeatureNotSupported, "the query calls a function that is reserved for the replica's checks")
 	errLostRecords  = &pgwire.Error{Code: pgerrcode.InsufficientResources,
 		Message: "the replica cannot check the query, because it lacked the memory for the store's trace", Hint: "Retry the transaction."}
 )
@@ -66,6 +67,8 @@ func (f *Findings) addAssignedNames(context []byte) {
 
 // Collector turns the records of one backend into Findings.
 type Collector struct {
+	// TraceKey ends each report that starts or ends a trace, unless a client has caused it.
+	TraceKey string
 	// IsStricter reports whether an earlier value of the setting name takes precedence over a later one.
 	IsStricter func(name, earlier, later string) bool
 	// InspectCommand returns a bit set for a text that quotes a utility statement.
@@ -120,7 +123,12 @@ func (c *Collector) consumeReport(code, report string) {
 	if code == pgerrcode.SuccessfulCompletion {
 		return
 	}
+	report, hasKey := strings.CutSuffix(report, " "+c.TraceKey)
 	kind, report, _ := strings.Cut(report, " ")
+	if (kind == "mark" || kind == "trace") && !hasKey {
+		c.getFindings().Failure = errClientCall
+		return
+	}
 	flag, text, _ := strings.Cut(report, " ")
 	switch isSet := flag == "t"; kind {
 	case "mark":
