@@ -47,6 +47,8 @@ type catalogPoller struct {
 	// accessDueTime and accessDuration belong to pollAccessIfDue.
 	accessDueTime  time.Time
 	accessDuration time.Duration
+	// describedConn is the audits' connection on which the versions of the primary's libraries have been captured. A restart closes it.
+	describedConn *pgx.Conn
 
 	auditWakeups chan struct{}
 	auditSignal  notify.Signal
@@ -132,6 +134,13 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	// A capture lets replicas publish the commits, which can have altered an event trigger.
 	if state, err := primary.ReadCaptureState(ctx, conn); err != nil || state.Interruption != nil {
 		return cmp.Or(err, state.Interruption)
+	}
+	// They can also follow a restart with other libraries, whose versions are part of the database's settings.
+	if scope == capture.ScopeObjects && conn != p.describedConn {
+		if err := capture.RecordRolesAndSettings(ctx, conn); err != nil {
+			return err
+		}
+		p.describedConn = conn
 	}
 	var err error
 	startTime, isBlocked := time.Now(), false

@@ -32,6 +32,8 @@ type checkpoint struct {
 	// CompleteFrom is the position of the last commit that was delivered before SettledAt. Resuming
 	// delivers every later commit whole.
 	CompleteFrom change.Position
+	// FollowsRestart is decoder.followsRestart at Position.
+	FollowsRestart bool
 }
 
 type savedTransaction struct {

@@ -66,6 +66,8 @@ type decoder struct {
 	replayEnd change.Position
 	// latestHorizon is the position of the latest record that lists the running transactions, or 0.
 	latestHorizon change.Position
+	// followsRestart is set from a restart of the primary until the next commit with rows or a payload.
+	followsRestart bool
 
 	transactions    map[uint32]*transaction
 	subtransactions subtransactionIndex
@@ -98,7 +100,7 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 		format: from.Format, database: replayed.GetDatabaseOID(),
 		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed, latestHorizon: from.Horizon,
 		transactions: map[uint32]*transaction{}, subtransactions: subtransactionIndex{groups: map[uint32]*member{}},
-		monitor: catalogMonitor{ignoredTuples: map[tupleAddress]bool{}},
+		monitor: catalogMonitor{ignoredTuples: map[tupleAddress]bool{}}, followsRestart: from.FollowsRestart,
 	}
 	for _, saved := range from.Transactions {
 		t := d.openTransaction(saved.XID)
@@ -157,6 +159,7 @@ func (d *decoder) decodeServerRecord(record *xlog.Record) error {
 		// The wal_level can have been lower when a transaction that is still prepared wrote its rows.
 		return fmt.Errorf("%w: the primary restarted at %s", change.ErrGap, record.Start)
 	case record.IsRestart():
+		d.followsRestart = true
 		// A transaction that a crash ended has no abort record.
 		for _, xid := range slices.Sorted(maps.Keys(d.transactions)) {
 			if t := d.transactions[xid]; !t.isPrepared {
@@ -226,6 +229,11 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 	}
 	if err := d.resolveRegistryWrites(t, record.End); err != nil {
 		return err
+	}
+	// A restart can load other libraries, and this commit can precede the description of their versions.
+	if d.followsRestart && (t.hasRows || d.assembler.HasChanges(t.xid)) {
+		d.followsRestart = false
+		t.addWrite(description.CatalogWrite{Catalog: "pg_class"}, t.xid)
 	}
 	commitTime := d.completion.Time
 	if t.isUncaptured() && !d.assembler.HasChanges(t.xid) { // The log of a pgoutput relay lacks this commit.
@@ -325,7 +333,9 @@ func (d *decoder) hasResumedTransaction() bool {
 
 // copyState returns the catalog and the open transactions at d.position.
 func (d *decoder) copyState() *checkpoint {
-	state := &checkpoint{Format: d.format, Position: d.position, Horizon: d.latestHorizon, Catalog: d.catalog.GetState()}
+	state := &checkpoint{
+		Format: d.format, Position: d.position, Horizon: d.latestHorizon, Catalog: d.catalog.GetState(), FollowsRestart: d.followsRestart,
+	}
 	for xid, t := range d.transactions {
 		state.Transactions = append(state.Transactions, savedTransaction{
 			XID: xid, Subtransactions: t.listSubtransactions(), IsPrepared: t.isPrepared, HasRows: t.hasRows, PredatesSetup: t.predatesSetup,
