@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/rand"
@@ -99,7 +100,9 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 	if parts := scramVerifierPattern.FindStringSubmatch(s.login.verifier); parts != nil {
 		return scramVerifier{iterations: parts[1], salt: parts[2], storedKey: decodeBase64(parts[3]), serverKey: decodeBase64(parts[4])}
 	}
-	salt := computeHMAC([]byte(s.server.mockSaltKey), s.login.name)[:16]
+	// The replicas behind a router share its token, and so show one salt, as they do for an existing role.
+	key := cmp.Or(s.server.routers.token.Load(), s.server.config.MockSaltKey)
+	salt := computeHMAC([]byte(key), "slipstream mock salt "+s.login.name)[:16]
 	return scramVerifier{iterations: "4096", salt: base64.StdEncoding.EncodeToString(salt)}
 }
 

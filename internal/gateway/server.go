@@ -90,6 +90,8 @@ type Config struct {
 	TLSCertFile, TLSKeyFile string
 	// HBAFile has the rules that replace those of the primary's pg_hba.conf.
 	HBAFile string
+	// MockSaltKey derives the salts of unknown roles, unless there is a router token. It is random by default.
+	MockSaltKey string
 	// MaxSnapshotAge is how long one transaction may last.
 	MaxSnapshotAge time.Duration
 	MaxConnections int
@@ -117,8 +119,6 @@ type Server struct {
 	// certificate is nil without TLS, and hostRules without Config.HBAFile.
 	certificate *textfile.Reloader[tls.Certificate]
 	hostRules   *textfile.Reloader[[]hba.Rule]
-	// mockSaltKey derives the salts shown for roles that do not exist.
-	mockSaltKey string
 	catalog     *catalog
 	definitions *definitionCache
 	metrics     metrics
@@ -152,6 +152,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, fmt.Errorf("gateway: the maximum snapshot age (%s) and connection count (%d) must not be negative",
 			config.MaxSnapshotAge, config.MaxConnections)
 	}
+	config.MockSaltKey = cmp.Or(config.MockSaltKey, rand.Text())
 	config.MaxSnapshotAge = cmp.Or(config.MaxSnapshotAge, DefaultMaxSnapshotAge)
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -161,7 +162,6 @@ func Listen(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config:        config,
-		mockSaltKey:   rand.Text(),
 		catalog:       newCatalog(config.Store),
 		metrics:       newMetrics(),
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),

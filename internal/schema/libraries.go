@@ -21,7 +21,7 @@ import (
 // expression uses has the primary's version. Otherwise the primary confirms every row that apply writes (rowcomparison.go), and a table
 // whose rows it cannot confirm is refused. A row that fails is left to a copy, which compares the values that the primary has stored.
 //
-// The primary's versions are in the database's description, which a relay renews before the first heartbeat of each connection.
+// The primary's versions are in the database's description, which a relay renews before replicas publish a commit that follows a restart.
 // Time zone data has no version, so it always counts as different. Apply itself compares the libraries that PostGIS loads.
 
 const zoneRules = "the rules of a time zone, whose version cannot be compared"

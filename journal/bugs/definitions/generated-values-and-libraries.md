@@ -91,7 +91,17 @@ A collation in a subtransaction that rolls back would leave nothing, but a seed 
 - *A redefined UTC, and an update without a restart.* Two sessions write equal inputs and store different values. Confirmation evaluates the inputs in a third session, so it accepts one of the two wrongly.
   No view shows another session's `TimeZone` or libraries, and the row can be gone before its key is read. Only refusing every column with `'UTC'`, a zone or PostGIS is safe, and those are ordinary.
   The WAL has the values, and so has pgoutput from 18, but the log's format drops them. `TestKnownIssueWriterRedefinesUTC` shows the first case. The second needs a private installation's files.
-- *A stale read after a restart.* The rows that the new library computes precede the description of its version in the primary's WAL, and a replica publishes each commit.
-  Its freshness is that of the last heartbeat before the restart, and the description causes a copy. This follows from the code, and was not reproduced.
-  The marks of uncaptured commits could close it. pgoutput already marks the first commit of each connection, but the audit that ends that mark does not wait for the versions.
-  The WAL source would have to mark the first commit after each start-up checkpoint. Neither was attempted.
+
+## A stale read after a restart
+
+The rows that a new library computes precede the description of its version in the primary's WAL, and a replica published each commit.
+
+**Fix.** The WAL source marks the first commit with rows or a payload after a shutdown checkpoint or an end of recovery as uncaptured, and its checkpoint saves whether one is due.
+pgoutput already marked the first commit of each connection. The audit that ends a mark first captures the database's settings, once for each of its connections.
+
+**Rejected.** Marking the first commit of each connection on the WAL source would suspend replicas for a whole backlog after each restart of a relay.
+
+**Cost.** After a restart of the primary, one more audit precedes the first snapshot with a new commit.
+
+**Test.** `TestCommitAfterARestartAwaitsTheLibraryVersions` blocks the capture with a row lock, and changes no library. Without the fix the replica showed the row on the WAL source.
+With only the mark it did so on both. On pgoutput it passed at first, because a relay without a saved hash of the roles marks the commit for those too.

@@ -30,8 +30,13 @@ No text broke or forged a record of another session, and no tree reached `postgr
   differ only if the handler tells the two SQLSTATEs apart, or if the expression names the collation without using it.
 - *A failed login shows whether its role exists.* SCRAM sends the salt before the password is known to be wrong, and libpq rejects a second
   exchange, so a role that has just been created needs the wait before the challenge. Waiting at every login, or at the first one of each address and role, would
-  add up to 1 s while the primary is down. The salt of an unknown role also differs between replicas. They share no secret but the password
-  verifiers, and a salt derived from one would allow offline guesses.
-- A client that itself calls `slipstream.end_trace()` ends its own trace.
+  add up to 1 s while the primary is down. A wait after a wrong password would not match the one before the challenge.
+  The key of an unknown role's salt is now the router token, or else one in the data directory (`TestSaltOfAnUnknownRoleIsStable`). The salt allows offline
+  guesses of the token, which should be random. Replicas without one share no secret but the password verifiers, which are too weak for that.
+
+**A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
+Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one
+without it fails the statement with `0A000`. The key is a parameter, so `pg_stat_activity` does not show it. An error in one of the gateway's
+own statements is relayed, so a client that sets `log_parameter_max_length_on_error` and cancels one may see it. That was not tried.
 
 **Tests.** `traced_commands_test.go` and `TestHandlerCannotHideADeniedCommand`.

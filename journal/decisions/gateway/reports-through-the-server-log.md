@@ -51,5 +51,6 @@ definitions have changed, or if the session has planned something that a trace c
 **Limits.**
 
 - While the replica's process is stopped, a traced statement that keeps running fills memory: 29 MB/s for a loop of point queries. `RLIMIT_FSIZE` bounds
-  the offset, not the memory, and would apply to the store's data files too.
+  the offset, not the memory, and would apply to the store's data files too. `F_SEAL_GROW` forbids every append. A pipe would bound it, but
+  interleaves records above 4 KiB and makes backends wait for the reader. Any other bound needs a further process that is not stopped.
 - Lines of the last 50 ms before the replica is killed, and those of the store's shutdown after it, do not reach `postgres.log`.
