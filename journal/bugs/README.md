@@ -74,6 +74,7 @@
 - [Each delete of a keyless row sorted all its duplicates](apply/keyless-duplicates.md)
 - [Packed 64-bit IDs made a keyless table's updates quadratic](apply/keyless-packed-ids.md)
 - [A keyless table was scanned once for each deleted row](apply/keyless-row-lookup.md)
+- [A catch-up replaced a load's generated values without comparing them](apply/load-with-dropped-generated-values.md)
 - [A burst in a drained job queue stalled every table](apply/lookup-in-drained-table.md)
 - [A lost file of pg_twophase made part of a commit visible](apply/lost-prepared-transaction.md)
 - [One commit stalled apply for 4 s for each slow table](apply/many-slow-tables.md)
@@ -107,6 +108,7 @@
 - [An object was lost if it reused the name of one that was dropped without capture](capture/name-reused-after-uncaptured-drop.md)
 - [Options for open issues of capture](capture/open-capture-issues.md)
 - [An open transaction locked the publication](capture/publication-lock.md)
+- [A new publication failed the updates of a busy table](capture/publication-of-a-busy-table.md)
 - [Statements that can still fail on the primary](capture/remaining-failures-on-the-primary.md)
 - [pg_repack of a whole database caused a seed](capture/repack-of-capture-tables.md)
 - [A replaced `_RETURN` rule was not captured](capture/replaced-view-rule.md)
@@ -356,6 +358,10 @@
 - [A running relay's slot was dropped or taken](relay/slot-ownership.md)
 - [A relay acknowledged synchronous commits](relay/synchronous-acknowledgment.md)
 - [An INSERT that awaited a synchronous standby made replicas stale](relay/visible-change-before-waiting-commit.md)
+
+## Router
+
+- [Shared statements, computed commands and restores](router/shared-statements-and-lost-state.md)
 
 ## Seeding
 
