@@ -28,6 +28,7 @@
 - [The baseline](benchmarks/baseline.md)
 - [Measuring any job, and a refusal outside the reported lag](benchmarks/benchmark-jobs.md)
 - [The benchmark's workload and lag measurement](benchmarks/benchmark-workload.md)
+- [What the rules against wrong answers cost the main job](benchmarks/cost-of-closing-wrong-answers.md)
 - [The figures of release d656498](benchmarks/figures-of-d656498.md)
 - [Separate machines](benchmarks/separate-machines.md)
 - [The measurements that the design started from](benchmarks/starting-measurements.md)
