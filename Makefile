@@ -4,7 +4,8 @@
 CPU_COUNT := $(shell nproc)
 PACKAGE_PARALLELISM ?= $(shell echo $$(( $(CPU_COUNT) / 8 + 1 )))
 TEST_PARALLELISM ?= $(shell echo $$(( $(CPU_COUNT) / 6 + 2 )))
-PACKAGES ?= ./...
+# The slowest packages start first.
+PACKAGES ?= ./internal/schema ./test/schema ./test/... ./...
 GO_TEST ?= go test
 TEST_FLAGS ?= -race
 # These tests assert time bounds, so nothing runs beside them.
