@@ -139,7 +139,7 @@ func TestTablesWithCastsAreApplied(t *testing.T) {
 func TestRowsOfATableThatAwaitsUnpublishingAreIgnored(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `CREATE TYPE e AS ENUM ('a');
+		c := clustertest.Start(t, clustertest.Options{Source: source, RefusesKeylessTables: true, Fixture: `CREATE TYPE e AS ENUM ('a');
 			CREATE TABLE t (id int, k e DEFAULT 'a', PRIMARY KEY (id, k)); INSERT INTO t VALUES (0)`})
 		c.ExecPrimary(t, `INSERT INTO t SELECT generate_series(1, 10000); CREATE CAST (e AS text) WITH INOUT AS IMPLICIT;
 			UPDATE t SET id = -id; COMMIT; DELETE FROM t WHERE id % 2 = 0`)
