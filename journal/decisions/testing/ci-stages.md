@@ -25,6 +25,11 @@ The stage is chosen by the test's name, because a marker inside a test can skip 
 `make test-unit` is `go test -short`: the functions that start a server skip, so no test has to be labelled. That first took 2 minutes on 8 busy CPUs. Eight tests with
 real 30 s timers, Spin or 150 seeds then got an explicit skip, which gave 47 s with compilation on the same CPUs.
 
+With the race detector, `make test` keeps 32 cores 85% busy for about 8 minutes, and the timed stage adds 3. Two such runs and the other stages would exceed 25 minutes,
+so only PostgreSQL 18 has the race detector. The run on 15 now covers the static program instead.
+
+PostgreSQL 15.20 locks a composite type for a new user, which made two tests wait for their own transaction. They now probe the server, and the versions from conda-forge are pinned.
+
 ## One `initdb` for each test process
 
 A plain copy of a data directory has the same system identifier, and nodes tell primaries apart by it. So the copy gets a new one in `pg_control` and in the first WAL page.
