@@ -32,6 +32,9 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 		return err
 	}
 	s.fileGuard = integrity.New(s.server, s.getSizeRecordPath())
+	if isCloned, err := s.cloneStore(ctx); isCloned || err != nil {
+		return err
+	}
 	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
 		return err
 	}
