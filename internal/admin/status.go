@@ -148,8 +148,12 @@ type RelayStatus struct {
 	// DelaySeconds is how long the relay has been unable to prove that it is current.
 	DelaySeconds float64 `json:"delay_seconds"`
 	OpenStreams  int     `json:"open_streams"`
-	// Holds counts the seeds that suspend retention.
+	// Holds counts the seeds and table copies that hold the log.
 	Holds int `json:"holds"`
+	// MaxAbsenceSeconds is the time for which a replica can stay away without a seed, at the recent growth of the log.
+	MaxAbsenceSeconds float64 `json:"max_absence_seconds"`
+	// Retentions are the positions from which the relay keeps its log for known nodes.
+	Retentions []RetentionStatus `json:"retentions,omitempty"`
 	// LogRestarts counts the logs that this process has replaced after a gap, damage or a change of history.
 	LogRestarts uint64 `json:"log_restarts"`
 	// UndescribedCommits counts the commits in which the WAL source has seen a catalog change that fired no event trigger.
@@ -170,6 +174,15 @@ type RelayStatus struct {
 	FollowerURLs []string `json:"follower_urls,omitempty"`
 	// MissingFollowerURLs are those of the nodes that have left within a week, unless an operator has had them forgotten.
 	MissingFollowerURLs []string `json:"missing_follower_urls,omitempty"`
+}
+
+// RetentionStatus describes the log that a relay keeps for one node.
+type RetentionStatus struct {
+	AdminURL string          `json:"admin_url"`
+	LSN      change.Position `json:"lsn"`
+	LogBytes int64           `json:"log_bytes"`
+	// RemainingSeconds is the time until the limits end the retention, if the node does not advance.
+	RemainingSeconds float64 `json:"remaining_seconds"`
 }
 
 // StandbyStatus describes a relay's slot on a physical standby.

@@ -104,10 +104,18 @@ func writeCheckpoint(file *os.File, point Point) error {
 
 // removeCheckpoint precedes every truncation of durable frames, which the checkpoint must never name.
 func removeCheckpoint(directory string) error {
-	if err := os.Remove(filepath.Join(directory, checkpointName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := removeFile(filepath.Join(directory, checkpointName)); err != nil {
 		return err
 	}
 	return datadir.SyncDirectory(directory)
+}
+
+// removeFile accepts a missing file.
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func getSegmentPath(directory string, base Offset) string {

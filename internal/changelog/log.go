@@ -50,9 +50,14 @@ const (
 
 // Options configure a log. Zero values mean defaults.
 type Options struct {
-	// RetentionBytes bounds the log on disk. Pins, and segments with frames of streams that are
-	// open at the start of the log, come on top.
+	// RetentionBytes is the size that the log keeps for any reader. Segments with frames of streams that are
+	// open at the start of the log come on top.
 	RetentionBytes int64
+	// ListHeldPositions returns the positions after which readers need the log, besides those of the pins.
+	// It is called with the log's mutex held.
+	ListHeldPositions func() []change.Position
+	// GetHoldLimit returns the size up to which a log of diskBytes may grow for pins and held positions. Nil means no limit.
+	GetHoldLimit func(diskBytes int64) int64
 	// TailBytes bounds the newest frames that are kept in memory.
 	TailBytes int
 	// OnDurable is called from one goroutine whenever more commits are on disk. It must not block.
@@ -89,7 +94,7 @@ type Log struct {
 	tail         []Frame       // the newest frames, through index.end; includes all after durable
 	tailBytes    int
 	durable      Point
-	pins         map[*Pin]struct{}
+	pins         map[*Pin]change.Position
 	// obsoleteBefore is the position below which no cursor needs a commit.
 	obsoleteBefore change.Position
 	rawBytes       uint64
@@ -140,7 +145,7 @@ func Open(directory string, options Options) (*Log, error) {
 func startLog(directory string, options Options, recovered recovery) *Log {
 	l := &Log{
 		directory: directory, options: options, incarnation: rand.Text(), flushRequests: make(chan struct{}, 1),
-		index: recovered.index, earlierFiles: recovered.earlierFiles, durable: recovered.index.end, pins: make(map[*Pin]struct{}),
+		index: recovered.index, earlierFiles: recovered.earlierFiles, durable: recovered.index.end, pins: make(map[*Pin]change.Position),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	context.AfterFunc(l.ctx, func() {
@@ -278,6 +283,16 @@ func (l *Log) GetStatus() Status {
 		status.DiskBytes += int64(file.end - file.base)
 	}
 	return status
+}
+
+// MeasureBytesAfter returns about how much of the log follows position, or false if the log is not complete from there.
+func (l *Log) MeasureBytesAfter(position change.Position) (byteCount int64, isComplete bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if position < l.index.getStart().Position {
+		return 0, false
+	}
+	return int64(l.index.end.Offset - findLastPoint(l.index.seekPoints, func(point Point) bool { return point.Position > position }).Offset), true
 }
 
 func newTrimmedError(offset Offset, start Point) error {

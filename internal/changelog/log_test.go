@@ -270,3 +270,33 @@ func TestChunkFollowsTheOpenBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldPositionsKeepTheLogWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	var earlier, later, limit atomic.Int64
+	limit.Store(math.MaxInt64)
+	earlier.Store(int64(logtest.StartPosition))
+	log := newTestLog(t, 1, Options{
+		RetentionBytes: 64 << 10, TailBytes: 16 << 10, GetHoldLimit: func(int64) int64 { return limit.Load() },
+		ListHeldPositions: func() []change.Position {
+			return []change.Position{change.Position(earlier.Load()), change.Position(later.Load())}
+		},
+	})
+	log.appendCommits(300)
+	log.sync()
+	later.Store(int64(log.generator.Position))
+	log.appendCommits(300)
+	log.sync()
+	log.checkContent(logtest.StartPosition)
+
+	// Once the earlier position is lost, the log shrinks to the later one, and not only to the limit.
+	laterBytes, _ := log.MeasureBytesAfter(change.Position(later.Load()))
+	limit.Store(log.GetStatus().DiskBytes - 1)
+	log.requestFlush()
+	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return log.GetStatus().DiskBytes < laterBytes+32<<10 })
+	log.checkContent(change.Position(later.Load()))
+
+	limit.Store(0)
+	log.requestFlush()
+	pgtest.WaitUntil(t, "the log has only its retention", func() bool { return log.GetStatus().DiskBytes <= 64<<10 })
+}

@@ -17,7 +17,7 @@ type recovery struct {
 	earlierFiles []segmentFile
 }
 
-// recoverLog verifies every frame from the start of the log, and cuts off a torn tail and
+// recoverLog verifies every frame from the start of the log, except in segments with a summary, and cuts off a torn tail and
 // everything after the last frame whose position is at most limit.
 //
 // Segments are synced in order, so an invalid frame is a torn write only if it is in the last
@@ -55,6 +55,10 @@ func recoverLog(directory string, limit change.Position) (recovery, error) {
 			return recovery{}, fmt.Errorf("%w: %s has no segment for the offsets [%d, %d)", ErrCorrupt, directory, result.index.end.Offset, file.base)
 		}
 		result.index.startSegment()
+		if summary, isUsable := readSummary(directory, file); isUsable && summary.End.Position <= limit && fileIndex < len(files)-1 {
+			result.index.addSummary(summary)
+			continue
+		}
 		isRewound, err = indexSegment(directory, file, result.index, limit)
 		if err != nil && (!errors.Is(err, ErrCorrupt) || fileIndex < len(files)-1) {
 			return recovery{}, err
@@ -102,6 +106,9 @@ func indexSegment(directory string, file segmentFile, x *index, limit change.Pos
 func truncateSegments(directory string, files []segmentFile, end Offset) error {
 	for _, file := range slices.Backward(files) {
 		path := getSegmentPath(directory, file.base)
+		if err := removeSummary(directory, file.base); err != nil {
+			return err
+		}
 		if file.base < end {
 			segment, err := os.OpenFile(path, os.O_WRONLY, 0)
 			if err != nil {

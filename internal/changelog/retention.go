@@ -2,15 +2,16 @@ package changelog
 
 import (
 	"errors"
-	"io/fs"
-	"os"
+	"maps"
+	"math"
 	"slices"
 
 	"slipstream/internal/change"
 )
 
-// Pin suspends retention: the log stays complete from CompleteFrom until Release.
+// Pin keeps the log complete from a position until Release, within Options.GetHoldLimit.
 type Pin struct {
+	// CompleteFrom is that position until Advance.
 	CompleteFrom change.Position
 	log          *Log
 }
@@ -20,8 +21,15 @@ func (l *Log) Pin() *Pin {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	pin := &Pin{CompleteFrom: l.index.getStart().Position, log: l}
-	l.pins[pin] = struct{}{}
+	l.pins[pin] = pin.CompleteFrom
 	return pin
+}
+
+// Advance raises the position of a pin that has not been released.
+func (p *Pin) Advance(position change.Position) {
+	p.log.mutex.Lock()
+	defer p.log.mutex.Unlock()
+	p.log.pins[p] = max(p.log.pins[p], position)
 }
 
 // Release ends the pin.
@@ -38,8 +46,12 @@ func (p *Pin) Release() {
 // retains its own segments and not everything after them.
 func (w *writer) applyRetention() error {
 	l := w.log
+	holdLimit := int64(math.MaxInt64)
+	if diskBytes := l.GetStatus().DiskBytes; l.options.GetHoldLimit != nil && diskBytes > l.options.RetentionBytes {
+		holdLimit = l.options.GetHoldLimit(diskBytes)
+	}
 	l.mutex.Lock()
-	l.advanceStart()
+	l.advanceStart(Offset(max(0, holdLimit)))
 	start := l.index.getStart()
 	if start.Offset == w.manifestStart && w.isPruned {
 		l.mutex.Unlock()
@@ -62,7 +74,7 @@ func (w *writer) applyRetention() error {
 		l.mutex.Lock()
 		l.earlierFiles = slices.DeleteFunc(l.earlierFiles, func(other segmentFile) bool { return other == file })
 		l.mutex.Unlock()
-		if err := os.Remove(getSegmentPath(l.directory, file.base)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(removeSummary(l.directory, file.base), removeFile(getSegmentPath(l.directory, file.base))); err != nil {
 			return err
 		}
 	}
@@ -70,14 +82,26 @@ func (w *writer) applyRetention() error {
 	return nil
 }
 
-// advanceStart trims the oldest durable segments that exceed the retention or are obsolete. The caller holds the mutex.
-func (l *Log) advanceStart() {
+// advanceStart trims the oldest durable segments that are obsolete, or exceed the retention and are not held. A position
+// that the start has passed holds nothing, because its reader cannot continue anyway. The caller holds the mutex.
+func (l *Log) advanceStart(holdLimit Offset) {
 	segments := l.index.segments
+	isHeld := func(start, end change.Position) bool {
+		positions := slices.Collect(maps.Values(l.pins))
+		if l.options.ListHeldPositions != nil {
+			positions = append(positions, l.options.ListHeldPositions()...)
+		}
+		// The commit at a position proves its reader's history.
+		return slices.ContainsFunc(positions, func(position change.Position) bool { return start <= position && position <= end })
+	}
 	count := 0
-	for len(l.pins) == 0 && count+1 < len(segments) && segments[count+1].Offset < l.durable.Offset &&
-		(l.durable.Offset-segments[count].Offset > Offset(l.options.RetentionBytes) || segments[count+1].Position < l.obsoleteBefore) {
-		l.earlierFiles = append(l.earlierFiles, segmentFile{base: segments[count].Offset, end: segments[count+1].Offset})
-		count++
+	for ; count+1 < len(segments) && segments[count+1].Offset < l.durable.Offset; count++ {
+		start, end := segments[count], segments[count+1]
+		size := l.durable.Offset - start.Offset
+		if size <= Offset(l.options.RetentionBytes) && end.Position >= l.obsoleteBefore || size <= holdLimit && isHeld(start.Position, end.Position) {
+			break
+		}
+		l.earlierFiles = append(l.earlierFiles, segmentFile{base: start.Offset, end: end.Offset})
 	}
 	if count > 0 {
 		l.index.trim(segments[count].Offset)

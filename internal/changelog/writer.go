@@ -33,6 +33,7 @@ type writer struct {
 	checkpoint    *os.File
 	manifestStart Offset // the start that the manifest on disk names
 	isPruned      bool   // no segment before manifestStart is left to delete
+	summarizedEnd Offset // the segments before it have a summary
 }
 
 func (w *writer) run() {
@@ -47,7 +48,7 @@ func (w *writer) run() {
 	for {
 		isLastPass := l.ctx.Err() != nil
 		published := l.publishedSignal.Changed()
-		err := errors.Join(w.storeFrames(), w.applyRetention())
+		err := errors.Join(w.storeFrames(), w.applyRetention(), w.summarizeHeldSegment())
 		l.mutex.Lock()
 		l.diskErr = err
 		l.mutex.Unlock()

@@ -171,10 +171,27 @@ func fetchKnownFleet(ctx context.Context, urls []string) *fleet {
 	for index, node := range result.Unreachable {
 		if slices.Contains(missingURLs, node.AdminURL) {
 			result.Unreachable[index].Reason = "it has left its relay, and is missing: " + node.Reason
-			result.Unreachable[index].NextAction = "start it, or if it was removed on purpose, run 'slipstream forget " + node.AdminURL + "'"
+			result.Unreachable[index].NextAction = "start it" + describeRetention(result.Relays, node.AdminURL) +
+				", or if it was removed on purpose, run 'slipstream forget " + node.AdminURL + "'"
 		}
 	}
 	return result
+}
+
+// describeRetention says how long some relay keeps the log that the node at nodeURL needs, if one does.
+func describeRetention(relays []relayNode, nodeURL string) string {
+	var remainingSeconds float64
+	for _, relay := range relays {
+		for _, retention := range relay.Retentions {
+			if resolveFollowerURL(retention.AdminURL, relay.AdminURL) == nodeURL {
+				remainingSeconds = max(remainingSeconds, retention.RemainingSeconds)
+			}
+		}
+	}
+	if remainingSeconds == 0 {
+		return ""
+	}
+	return " within about " + formatSeconds(&remainingSeconds, time.Second) + " to avoid a seed"
 }
 
 // isReplicaHealthy accepts the tables that are not replicated by configuration or by design.

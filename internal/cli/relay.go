@@ -10,7 +10,7 @@ import (
 )
 
 func newRelayCommand() *cobra.Command {
-	config := server.Config{RetentionBytes: changelog.DefaultRetentionBytes}
+	config := server.Config{RetentionBytes: changelog.DefaultRetentionBytes, HoldBytes: server.DefaultHoldBytes}
 	command := &cobra.Command{
 		Use: "relay --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a relay: read the primary's changes once, and serve them to replicas",
@@ -24,7 +24,9 @@ func newRelayCommand() *cobra.Command {
 	flags.StringVar(&config.AdminAddress, "admin-listen", server.DefaultAdminAddress, adminListenUsage)
 	addChoiceFlag(flags, &config.Source, "source", sourceChoices, "how to read the primary's changes")
 	addKeylessFlag(flags, &config.KeylessTables)
-	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is kept for replicas that fall behind")
+	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is always kept")
+	flags.Var((*sizeValue)(&config.HoldBytes), "hold-bytes", "size up to which the log grows for a replica that is behind, away or seeding, while the disk has room")
+	flags.DurationVar(&config.HoldTime, "hold-time", server.DefaultHoldTime, "time for which the log is kept for a replica that is away")
 	flags.StringVar(&config.Security.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for subscribers")
 	flags.StringVar(&config.Security.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.StringVar(&config.Security.TLSCAFile, "tls-ca", "", "PEM `file` with the authorities that sign the certificates of --upstream")
@@ -34,6 +36,9 @@ func newRelayCommand() *cobra.Command {
 		if err := errors.Join(requireSettings(command, "data-dir"), checkAddresses("upstream", config.Upstreams),
 			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
 			return err
+		}
+		if config.HoldBytes <= 0 || config.HoldTime <= 0 {
+			return newUsageError("--hold-bytes and --hold-time must be positive; to keep no more than --retention-bytes, give --hold-bytes the same size")
 		}
 		config.Logger = log.newLogger(command)
 		primary.logger = config.Logger

@@ -91,10 +91,11 @@ func isTerminal(output io.Writer) bool {
 func printFleet(output io.Writer, fleet *fleet) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(fleet.Relays) > 0 {
-		fmt.Fprintln(table, "RELAY\tSTATE\tSOURCE\tRECEIVED\tDURABLE\tCOMPLETE FROM\tLOG\tSUBSCRIBERS")
+		fmt.Fprintln(table, "RELAY\tSTATE\tSOURCE\tRECEIVED\tDURABLE\tCOMPLETE FROM\tLOG\tMAX ABSENCE\tSUBSCRIBERS")
 		for _, relay := range fleet.Relays {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", formatNodeName(relay.AdminURL), relay.State, cmp.Or(relay.Source, "-"),
-				relay.ReceivedLSN, relay.DurableLSN, relay.CompleteFromLSN, formatBytes(relay.LogBytes), len(relay.Subscribers))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", formatNodeName(relay.AdminURL), relay.State, cmp.Or(relay.Source, "-"),
+				relay.ReceivedLSN, relay.DurableLSN, relay.CompleteFromLSN, formatBytes(relay.LogBytes),
+				formatSeconds(&relay.MaxAbsenceSeconds, time.Second), len(relay.Subscribers))
 		}
 		fmt.Fprintln(table)
 	}

@@ -21,9 +21,15 @@ func MeasureSize(directory string) (byteCount int64) {
 
 // MeasureFreeSpace returns the bytes that are available in the file system of path, or math.MaxInt64 if that is unknown.
 func MeasureFreeSpace(path string) int64 {
+	freeBytes, _ := MeasureSpace(path)
+	return freeBytes
+}
+
+// MeasureSpace is MeasureFreeSpace that also returns the size of the file system.
+func MeasureSpace(path string) (freeBytes, totalBytes int64) {
 	var status syscall.Statfs_t
 	if syscall.Statfs(path, &status) != nil {
-		return math.MaxInt64
+		return math.MaxInt64, math.MaxInt64
 	}
-	return int64(status.Bavail) * status.Bsize
+	return int64(status.Bavail) * status.Bsize, int64(status.Blocks) * status.Bsize
 }

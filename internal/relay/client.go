@@ -31,6 +31,8 @@ type ClientConfig struct {
 	IsRelay bool
 	// AdmitHistory, if set, is called with the address and history of each relay that accepts a connection. Its error rejects that relay.
 	AdmitHistory func(address string, history change.History) error
+	// Retainer, if set, makes each RetentionHold survive a restart of a relay.
+	Retainer *Retainer
 	// CommitTime is that of the commit after which a Subscription starts, or zero.
 	CommitTime change.CommitTime
 	// RequiredPosition is a position on RequiredHistory. Until a Subscription has reached it, the Subscription

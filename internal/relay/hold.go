@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 	"slipstream/internal/relay/wire"
 )
 
-// RetentionHold suspends retention at every reachable relay.
+// RetentionHold keeps the log complete from CompleteFrom at every reachable relay, within that relay's limits.
 type RetentionHold struct {
 	History change.History
 	// CompleteFrom is the lowest position from which a subscription succeeds while the hold lasts.
@@ -30,6 +31,9 @@ type RetentionHold struct {
 	// IsSourceWAL is set if the wire.Reply of every relay on History has it.
 	IsSourceWAL bool
 
+	retainer *Retainer
+	// advanced is the change.Position of Advance, or zero.
+	advanced   atomic.Uint64
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -41,12 +45,21 @@ func Hold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	hold, err := connectHold(ctx, config)
+	if err == nil && config.Retainer != nil {
+		hold.retainer = config.Retainer
+		hold.retainer.addHold(hold)
+	}
+	return hold, err
+}
+
+func connectHold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 	holdCtx, cancel := context.WithCancel(context.Background())
 	hold := &RetentionHold{cancel: cancel}
 	// Each relay contributes its first reply, and nil before that if its first attempt fails.
 	replies := make(chan *wire.Reply, 2*len(config.Addresses))
 	for _, address := range config.Addresses {
-		hold.goroutines.Go(func() { keepHold(holdCtx, config, address, replies) })
+		hold.goroutines.Go(func() { hold.keep(holdCtx, config, address, replies) })
 	}
 	var timeout <-chan time.Time // set once a relay has accepted
 	for count := 0; timeout == nil || count < len(config.Addresses); count++ {
@@ -73,7 +86,7 @@ func Hold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 func (c ClientConfig) ListPeers(ctx context.Context, history change.History) []string {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
-	c.Logger = slog.New(slog.DiscardHandler) // The caller's own hold reports the unreachable relays.
+	c.Logger, c.Retainer = slog.New(slog.DiscardHandler), nil // The caller's own hold reports the unreachable relays.
 	hold, err := Hold(ctx, c)
 	if err != nil {
 		return nil
@@ -101,14 +114,24 @@ func (h *RetentionHold) mergeReply(reply *wire.Reply) {
 	}
 }
 
+// Advance gives up the log through position, such as that of the snapshot that has been opened under the hold.
+func (h *RetentionHold) Advance(position change.Position) { h.advanced.Store(uint64(position)) }
+
+func (h *RetentionHold) getPosition() change.Position {
+	return max(h.CompleteFrom, change.Position(h.advanced.Load()))
+}
+
 // Close ends the hold.
 func (h *RetentionHold) Close() {
+	if h.retainer != nil {
+		h.retainer.removeHold(h)
+	}
 	h.cancel()
 	h.goroutines.Wait()
 }
 
-// keepHold holds the relay at address, through reconnections, until ctx ends.
-func keepHold(ctx context.Context, config ClientConfig, address string, replies chan<- *wire.Reply) {
+// keep holds the relay at address, through reconnections, until ctx ends.
+func (h *RetentionHold) keep(ctx context.Context, config ClientConfig, address string, replies chan<- *wire.Reply) {
 	var failures errorlog.Limiter
 	hasReplied := false
 	for attempt := 0; attempt == 0 || notify.Sleep(ctx, RetryInterval); attempt++ {
@@ -118,7 +141,7 @@ func keepHold(ctx context.Context, config ClientConfig, address string, replies 
 				hasReplied = true
 				replies <- conn.reply
 			}
-			err = exchangePings(ctx, conn)
+			err = h.exchangePings(ctx, conn)
 		} else if attempt == 0 {
 			replies <- nil
 		}
@@ -128,11 +151,13 @@ func keepHold(ctx context.Context, config ClientConfig, address string, replies 
 	}
 }
 
-func exchangePings(ctx context.Context, conn *connection) error {
+func (h *RetentionHold) exchangePings(ctx context.Context, conn *connection) error {
 	defer conn.close()
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, conn.close)()
-	group.Go(func() error { return conn.sendReports(ctx, nil, func() wire.Report { return wire.Report{} }) })
+	group.Go(func() error {
+		return conn.sendReports(ctx, nil, func() wire.Report { return wire.Report{Durable: change.Position(h.advanced.Load())} })
+	})
 	group.Go(func() error {
 		for {
 			_ = conn.socket.SetReadDeadline(time.Now().Add(HoldSilenceTimeout)) // On failure the read fails too.

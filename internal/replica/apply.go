@@ -249,6 +249,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))
 		subscription.ReportDurable(durable)
+		s.retainer.SetPosition(durable)
 		if isFresh(s.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()
 		}

@@ -86,6 +86,7 @@ type node struct {
 	server         *postgres.Server
 	medium         *storefiles.Medium
 	timelines      *primary.TimelineGuard
+	retainer       *relay.Retainer
 	relaySource    relaySource
 	historyTracker historyTracker
 	// ambiguousKeys is shared by all Stores.
@@ -139,7 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	defer directory.KeepFormat()()
-	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path}
+	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, retainer: relay.NewRetainer()}
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err
 	}
@@ -196,6 +197,10 @@ func Run(ctx context.Context, config Config) error {
 		return n.gateway.Serve(gatewayCtx)
 	})
 	group.Go(func() error { return adminServer.Serve(innerCtx) })
+	group.Go(func() error {
+		n.retainer.Run(innerCtx, n.newRelayConfig())
+		return nil
+	})
 	// The publisher outlives the supervisor, which publishes and withdraws until it returns.
 	publisherCtx, stopPublisher := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return n.publisher.Run(publisherCtx) })
@@ -287,6 +292,6 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 func (n *node) newRelayConfig() relay.ClientConfig {
 	return relay.ClientConfig{
 		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
-		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitRelay,
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitRelay, Retainer: n.retainer,
 	}
 }

@@ -65,6 +65,7 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 		return err
 	}
 	s.hold = hold
+	s.retainer.SetPosition(hold.CompleteFrom)
 	s.relaySource.record(hold.IsSourceWAL)
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 

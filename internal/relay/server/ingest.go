@@ -109,7 +109,9 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 
 // runLog opens the log, and runs feeds on it until it cannot continue or ctx ends.
 func (n *node) runLog(ctx context.Context) error {
-	log, err := changelog.Open(n.logDirectory, changelog.Options{RetentionBytes: n.config.RetentionBytes, OnDurable: n.origin.Confirm})
+	log, err := changelog.Open(n.logDirectory, changelog.Options{
+		RetentionBytes: n.config.RetentionBytes, OnDurable: n.origin.Confirm, GetHoldLimit: n.getHoldLimit, ListHeldPositions: n.server.known.listHeldPositions,
+	})
 	for err == nil {
 		err = n.runFeed(ctx, log)
 		if rewind, isRewind := errors.AsType[rewindError](err); isRewind {

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,10 +55,14 @@ type Config struct {
 	Source string
 	// KeylessTables defaults to capture.KeylessReplicate.
 	KeylessTables capture.KeylessPolicy
-	// RetentionBytes bounds the log on disk. Zero means changelog.DefaultRetentionBytes.
+	// RetentionBytes is the size of the log that is always kept. Zero means changelog.DefaultRetentionBytes.
 	RetentionBytes int64
-	Security       relay.Security
-	Logger         *slog.Logger
+	// HoldBytes bounds the log that is kept for followers that need it, and HoldTime the absence of such a follower.
+	// Zero means DefaultHoldBytes and DefaultHoldTime.
+	HoldBytes int64
+	HoldTime  time.Duration
+	Security  relay.Security
+	Logger    *slog.Logger
 }
 
 func (c Config) validate() error {
@@ -70,6 +75,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("source is %q, expected %s, %s or %s", c.Source, SourceAuto, SourceWAL, SourcePgoutput)
 	case c.RetentionBytes != 0 && c.RetentionBytes < minRetentionBytes:
 		return fmt.Errorf("retention is %d bytes, expected at least %d", c.RetentionBytes, minRetentionBytes)
+	case c.HoldTime != 0 && c.HoldTime < minHoldTime:
+		return fmt.Errorf("hold time is %s, expected at least %s", c.HoldTime, minHoldTime)
 	case len(c.Upstreams) > 0:
 		return relay.ClientConfig{Addresses: c.Upstreams, Security: c.Security}.Validate()
 	}
@@ -84,6 +91,7 @@ type node struct {
 	server       *server
 	admin        *admin.Server
 	counters     counters
+	growth       growthMeter
 	// restoreFormat precedes each new log, because the data directory may have been emptied.
 	restoreFormat func() error
 
@@ -118,7 +126,6 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.Close()
 	n.restoreFormat = directory.RestoreFormat
 	defer directory.KeepFormat()()
-	n.server.known.load(filepath.Join(directory.Path, knownFollowersFileName))
 	if len(config.Upstreams) > 0 {
 		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
 		n.origin = n.server.upstream
@@ -132,6 +139,7 @@ func Run(ctx context.Context, config Config) error {
 func newNode(config Config) (*node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
+	config.HoldBytes, config.HoldTime = cmp.Or(config.HoldBytes, DefaultHoldBytes), cmp.Or(config.HoldTime, DefaultHoldTime)
 	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting, restoreFormat: func() error { return nil }}
 	listener, token, err := config.Security.Listen(config.ListenAddress, config.Logger)
 	if _, isSocketErr := errors.AsType[*net.OpError](err); isSocketErr {
@@ -164,6 +172,8 @@ func (n *node) close() {
 
 func (n *node) run(ctx context.Context) error {
 	n.config.Logger.Info("relay is listening", "address", n.server.listener.Addr().String(), "admin_url", n.admin.URL())
+	n.server.known.load(filepath.Join(n.config.DataDirectory, knownFollowersFileName), n.config.HoldTime, n.config.Logger)
+	defer n.server.known.close()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.admin.Serve(groupCtx) })
 	group.Go(func() error { return n.ingest(groupCtx) })

@@ -90,11 +90,19 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		return
 	}
 	client := &session{conn: conn, socket: socket, hello: hello, reportTime: time.Now()}
+	if hello.Purpose == wire.PurposeRetain {
+		s.known.retain(client.getStatus().AdminURL, hello.After)
+		_ = conn.WriteReply(&wire.Reply{})
+		return
+	}
 	defer client.release()
 	removeFollower := s.followers.addConnection(client.getStatus().AdminURL)
-	s.known.add(client.getStatus().AdminURL)
+	var saves sync.WaitGroup // A slow disk must not delay the client.
+	defer saves.Wait()
+	noteFollower := func() { s.known.retain(client.getStatus().AdminURL, 0) }
+	saves.Go(noteFollower)
 	defer func() {
-		s.known.add(client.getStatus().AdminURL)
+		saves.Go(noteFollower)
 		_, feedErr := s.getFeed()
 		removeFollower(feedErr != nil)
 	}()

@@ -80,6 +80,9 @@ func (s *session) readReports() error {
 		if err != nil {
 			return err
 		}
+		if s.pin != nil {
+			s.pin.Advance(report.Durable)
+		}
 		s.mutex.Lock()
 		if report.HeartbeatRequest > s.report.HeartbeatRequest {
 			// The waiter is registered under the mutex that updateState takes, so it cannot miss its proof.

@@ -62,6 +62,7 @@ func (n *node) getStatus() admin.RelayStatus {
 		log := f.log.GetStatus()
 		status.CompleteFromLSN, status.ReceivedLSN, status.DurableLSN = log.Start.Position, log.Published.Position, log.Durable.Position
 		status.LogBytes, status.OpenStreams, status.Holds = log.DiskBytes, log.OpenStreamCount, log.PinCount
+		n.describeHolds(&status, f.log, log)
 		status.Timeline = log.Published.History.Timeline
 		diskErr, heartbeatErr, delay = log.DiskErr, f.heartbeats.getWriteError(), f.getDelay()
 		status.DelaySeconds = delay.Seconds()
@@ -128,7 +129,8 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("received_lsn", "Position of the last commit in the log.", func(s admin.RelayStatus) float64 { return float64(s.ReceivedLSN) })
 	addGauge("durable_lsn", "Position of the last commit on disk.", func(s admin.RelayStatus) float64 { return float64(s.DurableLSN) })
 	addGauge("open_streams", "Streamed transactions that are open.", func(s admin.RelayStatus) float64 { return float64(s.OpenStreams) })
-	addGauge("holds", "Seeds that suspend retention.", func(s admin.RelayStatus) float64 { return float64(s.Holds) })
+	addGauge("max_absence_seconds", "Time for which a replica can stay away without a seed, at the recent growth of the log.", func(s admin.RelayStatus) float64 { return s.MaxAbsenceSeconds })
+	addGauge("holds", "Seeds and table copies that hold the log.", func(s admin.RelayStatus) float64 { return float64(s.Holds) })
 	addGauge("subscribers", "Connected replicas and relays.", func(s admin.RelayStatus) float64 { return float64(len(s.Subscribers)) })
 	addGauge("slot_retained_bytes", "WAL that the relay's slot retains on the primary.", func(s admin.RelayStatus) float64 { return float64(s.SlotRetainedBytes) })
 	addGauge("slot_limit_bytes", "The primary's max_slot_wal_keep_size, or 0 if it is unlimited or unknown.", func(s admin.RelayStatus) float64 { return float64(s.SlotLimitBytes) })

@@ -48,6 +48,7 @@ func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
 		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof, OnSource: o.isSourceWAL.Store,
 		LastHeartbeatPath: filepath.Join(config.DataDirectory, relay.LastHeartbeatFileName),
 	}
+	o.config.Retainer = relay.NewRetainer()
 	return o
 }
 
@@ -163,6 +164,7 @@ func (o *upstreamOrigin) setSubscription(subscription *relay.Subscription, after
 
 // Confirm implements source.Source.
 func (o *upstreamOrigin) Confirm(durable change.Position) {
+	o.config.Retainer.SetPosition(durable)
 	o.mutex.Lock()
 	if o.subscription != nil {
 		o.subscription.ReportDurable(durable)
@@ -180,6 +182,9 @@ func (o *upstreamOrigin) runBackground(ctx context.Context, f *logGeneration) {
 	o.mutex.Lock()
 	o.heartbeats = f.heartbeats
 	o.mutex.Unlock()
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	reports.Go(func() { o.config.Retainer.Run(ctx, o.config) })
 	f.heartbeats.run(ctx, o.config.Logger, upstreamPacing, func(_ context.Context, write heartbeat) error {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()

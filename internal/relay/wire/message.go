@@ -39,8 +39,11 @@ const (
 	PurposeSubscribe Purpose = "subscribe"
 	// PurposeProbe is answered like PurposeSubscribe, but gets no frames and is not listed in the status.
 	PurposeProbe Purpose = "probe"
-	// PurposeHold suspends retention while the connection lasts.
+	// PurposeHold keeps the log complete while the connection lasts: from its present start, or from Report.Durable if that is later.
 	PurposeHold Purpose = "hold"
+	// PurposeRetain sets the position after which the node with Hello.AdminURL needs the log to Hello.After, also across
+	// restarts of both. Zero leaves the position as it is. The Reply ends the connection.
+	PurposeRetain Purpose = "retain"
 	// PurposeLocate asks for the position of Hello.Snapshot. The Reply has it, or 0, and ends the connection.
 	PurposeLocate Purpose = "locate"
 )

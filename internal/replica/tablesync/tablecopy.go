@@ -67,6 +67,7 @@ func (s *Synchronizer) copyTables(ctx context.Context, conn *pgx.Conn, attempt c
 		return err
 	}
 	defer source.Close()
+	hold.Advance(source.Position)
 	timeout := PositionTimeout
 	if source.IsFromPrimary() {
 		timeout = primarySnapshotTimeout
