@@ -85,6 +85,7 @@
 ## Relay
 
 - [Change log: serve from memory, index by headers, replay in turns](relay/change-log.md)
+- [Keeping the log for the replicas that need it](relay/durable-holds.md)
 - [Heartbeats on a schedule](relay/heartbeat-schedule.md)
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
 - [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
