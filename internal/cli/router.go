@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"slipstream/internal/gateway"
 	"slipstream/internal/router"
+	"slipstream/internal/snapshot"
 )
 
 func newRouterCommand() *cobra.Command {
@@ -34,6 +36,11 @@ func newRouterCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.PoolSize), "pool-size", "maximum number of connections to each replica")
 	flags.DurationVar(&config.ConnectTimeout, "connect-timeout", router.DefaultConnectTimeout,
 		"how long a client waits for a replica with a free connection")
+	flags.Func("outage-staleness", "`duration`, such as 10min, by which reads that state no bound may be stale while no replica can be fresh (default off)",
+		func(text string) (err error) {
+			config.OutageStaleness, err = parseOutageStaleness(text)
+			return err
+		})
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second,
 		"time at shutdown for which /readyz fails while clients are still admitted")
 
@@ -59,4 +66,16 @@ func newRouterCommand() *cobra.Command {
 		return router.Run(command.Context(), config)
 	}
 	return command
+}
+
+// parseOutageStaleness accepts the units of slipstream.max_staleness and of other flags. "off" disables the policy.
+func parseOutageStaleness(text string) (time.Duration, error) {
+	if bound, err := time.ParseDuration(text); err == nil && bound >= 0 {
+		return bound, nil
+	}
+	bound, err := gateway.ParseMaxStaleness(text)
+	if bound == snapshot.AnyStaleness {
+		return 0, nil
+	}
+	return bound, err
 }

@@ -56,7 +56,7 @@ func (s *session) isAnalysisOutdated(earlier *analysis) bool {
 		earlier.startedAt = 0
 		return false
 	}
-	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	requirement := s.getRequirement(s.getDefaultMaxStaleness())
 	return requirement.MinPosition > earlier.minPosition || earlier.startedAt.Sub(freshAsOf) > requirement.MaxStaleness
 }
 
@@ -113,7 +113,7 @@ func (s *session) waitForDefinitions() *queryRequirements {
 	if current := s.block.Load(); current.hasTransactionSnapshot() {
 		requirements.analysisRefusal = current.lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
 	} else {
-		requirements.analysisRefusal = s.waitForRequirement(s.getRequirement(s.server.DefaultMaxStaleness()))
+		requirements.analysisRefusal = s.waitForRequirement(s.getRequirement(s.getDefaultMaxStaleness()))
 		s.waitForMemberships()
 		s.refreshCatalogCaches()
 	}

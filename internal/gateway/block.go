@@ -120,7 +120,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
 		return false
 	}
-	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	requirement := s.getRequirement(s.getDefaultMaxStaleness())
 	if !s.confirmMinPosition(&requirement) {
 		return false
 	}
@@ -181,7 +181,7 @@ func (s *session) checkEffects(query *statement.Statement) {
 	}
 	setsOnlySession := s.setsOnlySession(query)
 	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()) != nil {
-		requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+		requirement := s.getRequirement(s.getDefaultMaxStaleness())
 		var wait func()
 		if stated := requirement; setsOnlySession { // Only the transaction's later queries need the requirement, so a timeout is no error.
 			requirement.MaxStaleness, requirement.MinPosition = snapshot.AnyStaleness, 0

@@ -230,7 +230,7 @@ func (s *session) checkFailedQuery(requirements *queryRequirements, code string,
 
 // repeatFailedQuery queues an attempt that ended in conflictRequirement again, and reports whether it has.
 func (s *session) repeatFailedQuery(requirements *queryRequirements) bool {
-	requirement := s.getRequirement(s.server.DefaultMaxStaleness())
+	requirement := s.getRequirement(s.getDefaultMaxStaleness())
 	requirement.Raise(requirements.required)
 	requirement.Raise(requirements.afterError)
 	for name, value := range requirements.options {

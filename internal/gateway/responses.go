@@ -122,7 +122,7 @@ func (s *session) relayResponse(index int) int {
 			b.values = appendRowValues(b.values, body)
 		}
 		if isForwarded && responseType == 'D' && pending.returnsSettings && size == len(prefix) {
-			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body, s.server.DefaultMaxStaleness()), false
+			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body, s.getDefaultMaxStaleness()), false
 		}
 		if isForwarded && responseType == 'T' && isStoredNameDescription(body) {
 			s.clientOutput, isForwarded = appendPublicNameDescription(s.clientOutput, body), false

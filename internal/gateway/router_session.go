@@ -25,6 +25,8 @@ type routerSession struct {
 	hello         routerlink.Hello
 	localPassword string
 	permits       chan struct{}
+	// outageStaleness is the value of the latest routerlink.TypeOutage.
+	outageStaleness time.Duration
 	// hasExternalState is set once a statement may have run dblink, or a function may have changed the prepared statements.
 	hasExternalState bool
 	// hasUnknownStatements is set once EXECUTE or computed SQL may have changed the prepared statements.
@@ -48,6 +50,11 @@ func (s *session) handleRouterMessage(message []byte) {
 			s.abort(pgwire.ErrMalformedMessage)
 		} else {
 			s.attachSession(attach)
+		}
+	case routerlink.TypeOutage:
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+		if s.router.outageStaleness = routerlink.ReadOutage(&fields); fields.IsMalformed {
+			s.abort(pgwire.ErrMalformedMessage)
 		}
 	case 'H':
 		s.drain()
@@ -95,7 +102,10 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	if err == nil && seen.History == history.History && snapshot.Now().Sub(history.SeededAt) < attach.SeenAge {
 		err = errors.New("the replica has been seeded since, and no other one proves that the primary was not restored")
 	}
-	if err == nil && seen.History == history.History && seen.StartTime != 0 && history.StartTime != 0 {
+	status := publisher.GetStatus()
+	isFresh := status.StalenessKnown && status.Staleness <= DefaultMaxStaleness
+	// A fresh replica without a StartTime follows a relay of a release that reports none.
+	if err == nil && seen.History == history.History && seen.StartTime != 0 && (history.StartTime != 0 || !isFresh) {
 		if seen.StartTime > history.StartTime {
 			return &snapshot.RefusedError{Reason: "it has not learned of a restart of the primary that precedes what the session has read"}
 		} else if seen.StartTime < history.StartTime {
@@ -104,14 +114,13 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	}
 	if err != nil {
 		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
-		if status := publisher.GetStatus(); !status.StalenessKnown || status.Staleness > DefaultMaxStaleness ||
-			history.CheckTimeline(seen.History) != nil {
+		if !isFresh || history.CheckTimeline(seen.History) != nil {
 			return &snapshot.RefusedError{Reason: "it is not known to have what the session has read: " + err.Error()}
 		}
 		return &pgwire.Error{Code: routerlink.CodeHistoryLost, Hint: "Connect again.",
 			Message: "terminating connection because the primary may have lost commits that the session has read: " + err.Error()}
 	}
-	if publisher.GetStatus().Position >= seen.Position {
+	if status.Position >= seen.Position {
 		return nil
 	}
 	if s.rollbackBlock(); !s.readSettings() {
@@ -119,6 +128,7 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	}
 	requirement := snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, MinPosition: seen.Position,
 		WaitTimeout: max(s.settings.requirement.WaitTimeout, minAttachWait)}
+	s.skipFutileWait(&requirement)
 	err = s.runWait(func(ctx context.Context) error { return publisher.WaitForRequirement(ctx, requirement) })
 	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok && refused.Cause == snapshot.CauseMinPosition {
 		refused.Reason = "its snapshot is before position " + seen.Position.String() + ", which the session has read"

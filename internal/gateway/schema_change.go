@@ -234,7 +234,7 @@ func (s *session) resolveConflict() bool {
 	if t.firstConflictAt.IsZero() {
 		t.firstConflictAt = time.Now()
 	}
-	requirement, outdated := s.getRequirement(s.server.DefaultMaxStaleness()), s.block.Load().lease
+	requirement, outdated := s.getRequirement(s.getDefaultMaxStaleness()), s.block.Load().lease
 	timeout, delay := max(requirement.WaitTimeout, snapshot.MinBarrierWait), time.Duration(0)
 	if a.conflict == conflictTableCopy {
 		timeout, delay = requirement.WaitTimeout, copyPollInterval

@@ -89,6 +89,7 @@ func (s *session) getRequirement(defaultMaxStaleness time.Duration) snapshot.Fre
 	if requirements := s.backend.requirements; requirements != nil {
 		requirement.Raise(requirements.required)
 	}
+	s.skipFutileWait(&requirement)
 	return requirement
 }
 

@@ -41,7 +41,7 @@ func (n *node) discardSeed() error {
 		return err
 	}
 	// These files can be the only evidence that the store is wrong.
-	return n.removeStateFiles(n.getDurableMarkPath(), n.getSizeRecordPath(), n.getLastHeartbeatPath())
+	return n.removeStateFiles(n.getDurableMarkPath(), n.getSizeRecordPath(), n.getLastHeartbeatPath(), filepath.Join(n.directory, lineageFileName))
 }
 
 // removeStateFiles durably deletes files of the data directory.

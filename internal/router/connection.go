@@ -41,6 +41,8 @@ type connection struct {
 	privateState *sessionState
 	// hasUnnamedStatement is set if the gateway has the owner's unnamed statement.
 	hasUnnamedStatement bool
+	// outageStaleness is the value of the latest routerlink.TypeOutage.
+	outageStaleness time.Duration
 	// waitingAt is when the monitor last saw the gateway wait for a snapshot, in nanoseconds since processStart.
 	waitingAt atomic.Int64
 	// wasIdle is set once the connection has been in the pool.

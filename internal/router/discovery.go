@@ -66,8 +66,9 @@ func (f *fleet) listWitnesses() []routing.Witness {
 
 // fleetView is immutable. Its two lists have the same order.
 type fleetView struct {
-	replicas []*replica
-	states   routing.Fleet
+	replicas   []*replica
+	states     routing.Fleet
+	isInOutage bool
 }
 
 // publish follows each change of the set or of a replica's health. It requires mutex.
@@ -76,6 +77,8 @@ func (f *fleet) publish() {
 	for index, r := range f.replicas {
 		view.states[index] = r.health.Replica
 	}
+	previous := f.view.Load()
+	view.isInOutage = view.states.IsInOutage(previous != nil && previous.isInOutage)
 	f.view.Store(view)
 }
 

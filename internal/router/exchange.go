@@ -76,6 +76,9 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 
 func (e *exchange) write(messages []byte) error {
 	c := e.connection
+	if bound := e.session.outageStaleness; bound != c.outageStaleness {
+		messages, c.outageStaleness = append(routerlink.AppendOutage(nil, bound), messages...), bound
+	}
 	if len(messages) > 2*maxRequestSize { // The write can block. A deadline ends it for good, so the replica gets more time than for a read.
 		finished := make(chan struct{})
 		defer close(finished)

@@ -86,6 +86,9 @@ func (s *session) logIn() error {
 	s.releaseConnection(time.Now())
 	server.addSession(s)
 	output = s.parameters.appendChanges(append(output, notices...), parameterSet{})
+	if server.config.OutageStaleness > 0 {
+		output = appendOutageParameter(output, 0)
+	}
 	output = pgwire.AppendMessage(output, 'K', pgwire.EncodeUint32(s.cancelKey.ProcessID), s.cancelKey.Secret)
 	if _, err := s.client.Write(pgwire.AppendMessage(output, 'Z', "I")); err != nil {
 		return err

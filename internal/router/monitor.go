@@ -178,6 +178,9 @@ func (m *monitor) noteSilence(cause error) {
 
 func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTrip time.Duration) {
 	r, now := m.replica, time.Now()
+	if config := &m.server.config; status.Revision < routerlink.Revision && config.OutageStaleness > 0 {
+		status.Reason = "its release lacks the support for --outage-staleness"
+	}
 	if r.getAnsweringContext().Err() != nil {
 		answering, cancel := context.WithCancel(context.Background())
 		r.answering.Store(&answering)
@@ -189,6 +192,7 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 	m.updateHealth(func(h *health) {
 		h.IsServing, h.isAnswering, h.reason, h.knownAt = status.Reason == "", true, status.Reason, now
 		h.Previous, h.Point, h.RoundTrip, h.Load = h.Point, status.Point, roundTrip, h.Load+weight*(load-h.Load)
+		h.HeartbeatSilence = status.HeartbeatSilence
 		if h.Staleness, h.DefaultMaxStaleness = routing.UnknownStaleness, status.DefaultMaxStaleness; status.Staleness != nil {
 			h.Staleness = *status.Staleness
 		}

@@ -67,8 +67,10 @@ func (s *session) serveRequest() error {
 }
 
 func (s *session) decide(kind routing.Fault, duration time.Duration) routing.Action {
-	attempt := routing.Attempt{Duration: duration, IsCanceled: s.isCanceled.Load()}
-	return s.routing.Decide(kind, attempt, s.server.fleet.view.Load().states, &s.server.budget, time.Now())
+	view := s.server.fleet.view.Load()
+	attempt := routing.Attempt{Duration: duration, IsCanceled: s.isCanceled.Load(), IsInOutage: view.isInOutage,
+		HasHigherBound: s.getOutageStaleness() > s.outageStaleness}
+	return s.routing.Decide(kind, attempt, view.states, &s.server.budget, time.Now())
 }
 
 func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Error {
@@ -86,6 +88,9 @@ func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Err
 
 // runAttempt sends the span's requests from index on. If the session has no connection, index is 0.
 func (s *session) runAttempt(index int) error {
+	if err := s.applyOutagePolicy(); err != nil {
+		return err
+	}
 	needsAttach := false
 	if s.connection == nil {
 		var err error

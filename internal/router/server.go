@@ -76,6 +76,8 @@ type Config struct {
 	PoolSize int
 	// ConnectTimeout bounds a request's wait for a replica that serves and has a free connection.
 	ConnectTimeout time.Duration
+	// OutageStaleness, unless it is zero, bounds the reads that state no bound while no replica can be fresh.
+	OutageStaleness time.Duration
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted.
 	DrainDelay time.Duration
 	Logger     *slog.Logger

@@ -49,6 +49,8 @@ type session struct {
 	// parameters are those that the client has received.
 	parameters     parameterSet
 	lastConnection *connection
+	// outageStaleness is the value of outageParameter that the client has received.
+	outageStaleness time.Duration
 	// span is nil while the session is idle.
 	span *span
 

@@ -42,6 +42,9 @@ func (s *server) getStatus() admin.RouterStatus {
 	case hasState(admin.RouteServing):
 	case hasState(admin.RouteStale):
 		status.State, status.Reason, status.NextAction = admin.RouterStale, "every replica is stale", "check the relays and the primary"
+		if bound := s.config.OutageStaleness; bound > 0 && s.fleet.view.Load().isInOutage {
+			status.Reason += fmt.Sprintf(", and --outage-staleness allows reads that are up to %s old", bound)
+		}
 	case len(status.Replicas) > 0:
 		first := status.Replicas[0]
 		status.State, status.Reason = admin.RouterUnavailable, fmt.Sprintf("no replica serves (%s: %s)", first.Address, first.Reason)
@@ -126,5 +129,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		send("transactions_total", "Transactions that the replica has answered.", prometheus.CounterValue, float64(route.Transactions))
 	}
 	labels = nil
+	isInOutage := 0.0
+	if c.server.fleet.view.Load().isInOutage {
+		isInOutage = 1
+	}
+	send("outage", "1 while no replica can be fresh.", prometheus.GaugeValue, isInOutage)
 	send("serving_replicas", "Replicas that answer and are fresh.", prometheus.GaugeValue, servingCount)
 }

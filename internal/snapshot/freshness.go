@@ -103,6 +103,7 @@ func (p *Publisher) requestHeartbeats(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		startedAt := Now()
 		select {
 		case <-ctx.Done():
 			return
@@ -113,5 +114,11 @@ func (p *Publisher) requestHeartbeats(ctx context.Context) {
 			time.Sleep(minHeartbeatSpacing)
 		}
 		timer.Reset(heartbeatInterval)
+		p.heartbeatSilence.Add(int64(min(Now().Sub(startedAt), 2*heartbeatInterval)))
 	}
+}
+
+// GetHeartbeatSilence returns for how long heartbeat requests have had no answer. It excludes pauses of this process.
+func (p *Publisher) GetHeartbeatSilence() time.Duration {
+	return time.Duration(p.heartbeatSilence.Load())
 }

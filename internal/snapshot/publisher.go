@@ -92,6 +92,7 @@ type Publisher struct {
 	heartbeatDemands chan struct{}
 	state            atomic.Pointer[state] // written under mutex
 	catalogRevision  atomic.Uint64
+	heartbeatSilence atomic.Int64 // a time.Duration
 
 	mutex           sync.Mutex
 	withdrawalCount uint64
@@ -165,6 +166,7 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 		// Earlier confirmations may refer to another history of the primary.
 		next.freshAsOf, next.confirmed = 0, confirmation{}
 		p.confirmations.reset(Now())
+		p.heartbeatSilence.Store(0)
 		p.demandHeartbeat()
 	}
 	next.freshAsOf = max(next.freshAsOf, p.confirmations.takeThrough(position))
@@ -185,6 +187,7 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 	}
 	if received.requestedAt > next.confirmed.requestedAt {
 		next.confirmed = received
+		p.heartbeatSilence.Store(0)
 	}
 	next.freshAsOf = max(next.freshAsOf, p.confirmations.takeThrough(next.position))
 	p.replaceState(next)

@@ -322,8 +322,9 @@ func TestReplicaBehindTheDiskCopy(t *testing.T) {
 	f.relayLinks[1].refuse()
 	f.restartPrimary(t, fmt.Sprintf(`cp -a "$0" "$0_old" && cp -a %q %[1]q_old`, relayDirectory))
 	f.ExecPrimary(t, "UPDATE counter SET value = 1")
-	lost := f.connect(t)
+	lost, unbounded := f.connect(t), f.connect(t, "options=-c slipstream.max_staleness=off")
 	pgtest.WaitUntil(t, "the client has read the update", func() bool { return lost.query("SELECT value FROM counter") == "1 I" })
+	unbounded.expect("SELECT value FROM counter", "1 I")
 	f.relayLinks[0].refuse()
 	f.restartPrimary(t, fmt.Sprintf(`rm -r "$0" %q && mv "$0_old" "$0" && mv %[1]q_old %[1]q`, relayDirectory))
 	f.ExecPrimary(t, "INSERT INTO item SELECT id, 'new' FROM generate_series(1001, 20000) id")
@@ -332,6 +333,13 @@ func TestReplicaBehindTheDiskCopy(t *testing.T) {
 	f.connect(t, "options=-c slipstream.max_staleness=0").expect("SELECT value, (SELECT count(*) FROM item) FROM counter", "0 20000 I")
 	lost.expectLostHistory()
 	kept.expect("SELECT value FROM counter", "0 I")
+
+	// The replica still tells the two histories apart after a restart without a relay.
+	f.relayLinks[1].refuse()
+	testsupport.RequireNoError(t, errors.Join(f.Replicas[1].Stop(), f.Replicas[1].Start()))
+	f.waitForRoute(t, 1, admin.RouteStale)
+	unbounded.expect("SELECT value FROM counter", "!72000 I")
+	kept.expect("SET slipstream.max_staleness = off; SELECT value FROM counter", "0 I")
 }
 
 // TestRestoredPrimary reuses positions on one timeline.

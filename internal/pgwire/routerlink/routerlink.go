@@ -16,10 +16,15 @@ import (
 // OptionName is the startup parameter that holds a Hello. Its number is the version of this extension.
 const OptionName = "_pq_.slipstream_router_1"
 
+// Revision is that of a gateway which supports TypeOutage and routers with a primary. An earlier one reports zero.
+const Revision = 1
+
 // The messages of a router.
 const (
 	// TypeAttach precedes a session's first request on a connection. It is answered by TypeAttached, or by an error that ends the connection.
 	TypeAttach = 'A'
+	// TypeOutage raises the default of slipstream.max_staleness for the connection's later requests. Zero restores it.
+	TypeOutage = 'O'
 	// TypeProbe asks for a Status on a monitor's connection.
 	TypeProbe = 'M'
 	// TypePermit, on a monitor's connection, answers TypeExternalEffect. Its body is the backend's process ID.
@@ -82,12 +87,15 @@ type Grant struct {
 
 // Status answers TypeProbe.
 type Status struct {
+	Revision int `json:"revision"`
 	// Reason says why the replica serves no new transactions. It is empty if it does.
 	Reason string `json:"reason,omitempty"`
 	Point
 	// Staleness is nil while it is unknown.
 	Staleness           *time.Duration `json:"staleness,omitempty"`
 	DefaultMaxStaleness time.Duration  `json:"default_max_staleness"`
+	// HeartbeatSilence is for how long the replica has asked for a heartbeat in vain.
+	HeartbeatSilence time.Duration `json:"heartbeat_silence"`
 	// SeedAge is the time since the store was seeded. SeedID changes with each seed, and can with a restart.
 	SeedAge time.Duration `json:"seed_age"`
 	SeedID  int64         `json:"seed_id"`
@@ -157,6 +165,14 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 	}
 	return attach
 }
+
+// AppendOutage appends TypeOutage.
+func AppendOutage(output []byte, maxStaleness time.Duration) []byte {
+	return finishMessage(binary.BigEndian.AppendUint64(beginMessage(output, TypeOutage), uint64(maxStaleness)), len(output))
+}
+
+// ReadOutage reads the body of TypeOutage.
+func ReadOutage(fields *pgwire.FieldReader) time.Duration { return time.Duration(readUint64(fields)) }
 
 func beginMessage(output []byte, messageType byte) []byte {
 	return append(output, messageType, 0, 0, 0, 0)

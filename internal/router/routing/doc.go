@@ -14,7 +14,8 @@
 //  3. A session whose state exists only in its connection never gets another one. It ends with that connection.
 //  4. A transaction continues after a fault only by a replay. If that is impossible, the client gets an error in that transaction.
 //  5. A canceled request is never sent again.
-//  6. A request goes to a replica that has refused it at most once more. It is repeated at most maxSlowRefusals times after a
+//  6. Apart from one repetition at the start of an outage, a request goes to a replica that has refused it at most once more.
+//     It is repeated at most maxSlowRefusals times after a
 //     slow refusal and maxLossWeight times after a lost connection, and reaches at most two stores that stop during it.
 //  7. Each repetition takes a token from the Budget of its cause, so faults of one kind cannot exhaust the retries of another.
 package routing

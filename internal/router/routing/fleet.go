@@ -31,7 +31,7 @@ type Replica struct {
 	// Previous is the Point of the probe before the latest one.
 	Previous                       routerlink.Point
 	Staleness, DefaultMaxStaleness time.Duration
-	RoundTrip                      time.Duration
+	RoundTrip, HeartbeatSilence    time.Duration
 	SeededAt                       time.Time
 	// Load is the recent mean of ActiveCount, the router's transactions that run there. SessionCount counts idle sessions too.
 	Load                      float64

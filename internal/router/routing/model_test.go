@@ -113,7 +113,7 @@ func (m *model) runGroup() {
 	}
 	s.BeginRequest()
 	refusals := map[ReplicaID]int{}
-	var isCanceled, hasDelivered, hasBegun, isReplay bool
+	var isCanceled, hasDelivered, hasBegun, isReplay, hasRaisedBound bool
 	var faultCount, slowCount, lossCount, storeLossCount int
 	for {
 		m.changeFleet()
@@ -133,7 +133,8 @@ func (m *model) runGroup() {
 			return
 		}
 		isCanceled = isCanceled || m.hasChance(3)
-		attempt := Attempt{Duration: time.Duration(m.random.IntN(2)) * time.Second, IsCanceled: isCanceled}
+		attempt := Attempt{Duration: time.Duration(m.random.IntN(2)) * time.Second, IsCanceled: isCanceled, IsInOutage: m.hasChance(5)}
+		attempt.HasHigherBound = attempt.IsInOutage && m.hasChance(50)
 		action := s.Decide(fault, attempt, m.fleet, &m.budget, m.now)
 		m.history = append(m.history, fmt.Sprintf("%s on %d in %c: %s", fault, s.Replica, m.status, action))
 		m.actionCounts[action]++
@@ -149,6 +150,8 @@ func (m *model) runGroup() {
 			m.check(!isBound && !isCanceled, "a request is sent again: bound %t, canceled %t", isBound, isCanceled)
 			m.hasConnection, isReplay = false, action == ActionReplay && (hasDelivered || m.status != 'I')
 			switch {
+			case attempt.HasHigherBound && !hasRaisedBound && (fault == FaultStale || fault == FaultWaiting):
+				hasRaisedBound = true
 			case isRefusal:
 				m.check(!hasDelivered, "a refusal is hidden after a part of the response")
 				refusals[s.Replica]++
@@ -310,6 +313,20 @@ func TestWitnessesBridgeSeedsButNoRestore(t *testing.T) {
 		session := Session{Seen: routerlink.Point{Position: 100}, SeenAt: at(10)}
 		if session.ConfirmSeen(test.witnesses); !session.SeenAt.Equal(at(test.expected)) {
 			t.Errorf("%s: got %d, expected %d", name, session.SeenAt.Unix(), test.expected)
+		}
+	}
+}
+
+func TestOutageLastsUntilAReplicaIsFresh(t *testing.T) {
+	fleet, isInOutage := newFleet(2), false
+	for _, step := range []struct {
+		silence, staleness time.Duration
+		expected           bool
+	}{{0, time.Minute, false}, {2 * time.Second, time.Minute, true}, {0, time.Minute, true}, {0, time.Second, false}} {
+		fleet[0].HeartbeatSilence, fleet[0].Staleness = time.Hour, time.Hour
+		fleet[1].HeartbeatSilence, fleet[1].Staleness = step.silence, step.staleness
+		if isInOutage = fleet.IsInOutage(isInOutage); isInOutage != step.expected {
+			t.Errorf("%+v: got %t", step, isInOutage)
 		}
 	}
 }

@@ -114,9 +114,9 @@ type group struct {
 
 type request struct {
 	// tried holds the replicas to which it does not go, and refusers those of them that have refused it.
-	tried, refusers              []ReplicaID
-	slowRefusalCount, lossWeight int
-	hasRepeatedConflict          bool
+	tried, refusers                     []ReplicaID
+	slowRefusalCount, lossWeight        int
+	hasRepeatedConflict, hasRaisedBound bool
 }
 
 // NewSession returns the state of a client that is logging in.
@@ -193,6 +193,8 @@ func (s *Session) FinishFailedGroup() byte {
 type Attempt struct {
 	Duration   time.Duration
 	IsCanceled bool
+	// IsInOutage is the present result of Fleet.IsInOutage. HasHigherBound is set if the outage policy has begun to apply since the attempt.
+	IsInOutage, HasHigherBound bool
 }
 
 // Decide returns what follows a fault of the attempt on Replica.
@@ -202,7 +204,7 @@ func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budg
 	switch fault {
 	case FaultStale, FaultConflict, FaultMissing:
 		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered &&
-			s.retryRefusal(fault, attempt, fleet, budget, now) {
+			(fault == FaultStale && s.retryUnderHigherBound(attempt) || s.retryRefusal(fault, attempt, fleet, budget, now)) {
 			return ActionReplay
 		}
 		return ActionContinue
@@ -210,7 +212,8 @@ func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budg
 		if !isBound && attempt.IsCanceled && fault == FaultSilent { // The cancel request cannot reach the replica.
 			return s.giveUp(false)
 		}
-		if canReplay && s.hasBetterReplica(fault, fleet) && s.retryLoss(fault, budget, now) {
+		if canReplay && (fault == FaultWaiting && s.retryUnderHigherBound(attempt) ||
+			s.hasBetterReplica(fault, fleet) && s.retryLoss(fault, budget, now)) {
 			return ActionReplay
 		}
 		return ActionContinue
@@ -287,7 +290,8 @@ func (s *Session) retryLoss(fault Fault, budget *Budget, now time.Time) bool {
 func (s *Session) retryRefusal(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) bool {
 	r, isSlow := &s.request, attempt.Duration > quickRefusalTime
 	// The replicas of a primary that is down are all stale, and each would make the request wait as long.
-	if isSlow && (r.slowRefusalCount >= maxSlowRefusals || fault == FaultStale && !s.hasBetterReplica(fault, fleet)) {
+	if isSlow && r.slowRefusalCount >= maxSlowRefusals ||
+		(isSlow || attempt.IsInOutage) && fault == FaultStale && !s.hasBetterReplica(fault, fleet) {
 		return false
 	}
 	s.Exclude(s.Replica)
