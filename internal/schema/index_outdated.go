@@ -92,7 +92,7 @@ func (r *reconciler) discardRowTypeIndexes(ctx context.Context, users typeUsers,
 }
 
 // discardIndexes takes a query for the OIDs of outdated indexes, which reconcileTables or RunMaintenance then build again.
-// A table is copied if apply finds its rows through one of them.
+// A table is copied if apply finds its rows through one of them. The row index of a keyless table tolerates all such changes.
 func (r *reconciler) discardIndexes(ctx context.Context, query string, arguments ...any) error {
 	type outdatedIndex struct {
 		OID, TableID       uint32
@@ -101,7 +101,8 @@ func (r *reconciler) discardIndexes(ctx context.Context, query string, arguments
 	indexes, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[outdatedIndex], `
 		SELECT oid, coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = (SELECT indrelid FROM pg_index WHERE indexrelid = oid)), 0),
 			slipstream.is_lookup_index(oid), relnamespace = '`+shadowSchema+`'::regnamespace
-		FROM pg_class WHERE oid = ANY (ARRAY(`+query+"))", arguments...)
+		FROM pg_class WHERE oid = ANY (ARRAY(`+query+`))
+			AND relname <> '`+RowIndexPrefix+"' || (SELECT indrelid FROM pg_index WHERE indexrelid = oid)", arguments...)
 	for _, index := range indexes {
 		table, err := r.findCreated(ctx, description.ClassRelation, index.TableID)
 		switch {

@@ -53,3 +53,25 @@ func TestIndexIsBuiltOnceItsFunctionIsPure(t *testing.T) {
 	p.checkProblemCount(0)
 	p.checkMatch()
 }
+
+func TestFunctionWithASemicolonInALeadingCommentIsPure(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE FUNCTION double(int) RETURNS int IMMUTABLE LANGUAGE sql AS E'\n -- It''s twice; no more.\n --;\n SELECT $1 * 2;';
+		CREATE FUNCTION hidden(int) RETURNS int IMMUTABLE LANGUAGE sql AS E'-- Two statements follow.\r SELECT 1;\n SELECT $1';
+		CREATE TABLE invoice (id int PRIMARY KEY); CREATE INDEX ON invoice (double(id)); CREATE INDEX ON invoice (hidden(id))`)
+	p.checkProblemCount(1)
+	p.run("DROP FUNCTION hidden CASCADE")
+	p.checkProblemCount(0)
+}
+
+func TestRedeclaredUnaccentIsPure(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION unaccent;
+		CREATE FUNCTION immutable_unaccent(regdictionary, text) RETURNS text IMMUTABLE STRICT LANGUAGE c AS '$libdir/unaccent', 'unaccent_dict';
+		CREATE FUNCTION fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT public.immutable_unaccent('public.unaccent', $1)$$;
+		CREATE TABLE artist (name text PRIMARY KEY); INSERT INTO artist VALUES ('a');
+		CREATE INDEX ON artist (fold(name)); CREATE INDEX ON artist (immutable_unaccent('unaccent', name))`)
+	p.checkProblemCount(0)
+	p.run("CREATE OR REPLACE FUNCTION immutable_unaccent(regdictionary, text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN $2; END'")
+	p.checkProblemCount(2)
+}

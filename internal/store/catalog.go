@@ -29,10 +29,10 @@ type tableDefinition struct {
 	revision int64
 	columns  []column
 	key      []int // indexes into columns
-	// hashedColumns are the indexes of those that the row index of a keyless table has.
-	hashedColumns  []int
-	rowIndexFormat rowIndexFormat
-	isShadow       bool
+	// hashedColumns and digestedColumns are the indexes of those that the row index of a keyless table has. See formatIndexedDigest.
+	hashedColumns, digestedColumns []int
+	rowIndexFormat                 rowIndexFormat
+	isShadow                       bool
 	// rowCheck is nil if no row needs one.
 	rowCheck *tablestate.RowCheck
 	// copyStatement is nil if a column travels as text.

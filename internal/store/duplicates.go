@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/zeebo/xxh3"
 
 	"slipstream/internal/apply/rowset"
@@ -50,7 +51,7 @@ func (s *session) findDuplicateGroup(operation *rowset.Operation, row rowset.Row
 // canListDuplicates reports whether operation deletes from a keyless table whose row index has all columns.
 func canListDuplicates(operation *rowset.Operation) bool {
 	d := operation.Table.Definition.(*tableDefinition)
-	return operation.Kind == rowset.Delete && len(d.key) == 0 && len(d.columns) > 0 && len(d.hashedColumns) == len(d.columns)
+	return operation.Kind == rowset.Delete && len(d.key) == 0 && len(d.columns) > 0 && d.countIndexedColumns() == len(d.columns)
 }
 
 // deleteDuplicates deletes the rows of operation that it finds by address, after running the queued statements, and queues the delete of the others.
@@ -115,15 +116,38 @@ func (s *session) listDuplicateAddresses(operation *rowset.Operation) ([]*duplic
 func (d *tableDefinition) buildDuplicateStatement(built *rowStatement, lookup lookupMethod) {
 	values, columns := d.addCollatedColumns(built), d.listColumnNames("candidate.")
 	rowIndex := built.addColumn(bigintColumn, rowIndexValueIndex)
-	condition := isUnlockedSQL + " AND " + formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values))
 	built.description = "DELETE from " + d.name
 	if lookup == byAddress {
 		address := built.addColumn(addressColumn, addressValueIndex)
 		built.sql = fmt.Sprintf("DELETE FROM ONLY %s AS candidate USING %s WHERE candidate.ctid = %s AND %s RETURNING %s",
-			d.name, built.formatSource(), address, condition, rowIndex)
+			d.name, built.formatSource(), address, d.formatDuplicateCondition(columns, values), rowIndex)
 		return
 	}
 	count := built.addColumn(bigintColumn, countValueIndex)
-	built.sql = fmt.Sprintf("SELECT %s, found.ctid FROM %s, LATERAL (SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s AND %s LIMIT %s) AS found",
-		rowIndex, built.formatSource(), d.name, d.formatRowIndexCondition(columns, d.listRowIndexTerms(values)), condition, count)
+	built.sql = fmt.Sprintf("SELECT %s, found.ctid FROM %s, LATERAL (%s LIMIT %s) AS found",
+		rowIndex, built.formatSource(), d.formatDuplicateSearch(columns, values), count)
+}
+
+// formatDuplicateSearch returns a query for the addresses of rows that match formatDuplicateCondition. It misses those with an outdated digest.
+func (d *tableDefinition) formatDuplicateSearch(columns, values []string) string {
+	condition := d.formatRowIndexCondition(columns, d.listRowIndexTerms(values))
+	if len(d.digestedColumns) > 0 {
+		condition += " AND " + d.formatIndexedDigest(columns) + " = " + d.formatIndexedDigest(values)
+	}
+	return fmt.Sprintf("SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s AND %s",
+		d.name, condition, d.formatDuplicateCondition(columns, values))
+}
+
+// formatDuplicateCondition holds for an unlocked row that equals values. It leaves rows that agree only in an inexact text to buildKeylessDelete.
+func (d *tableDefinition) formatDuplicateCondition(columns, values []string) string {
+	stored, searched := d.normalizeValues(columns), d.normalizeValues(values)
+	for index, listed := range d.columns {
+		switch listed.InnerType {
+		case pgtype.XMLOID:
+			stored[index], searched[index] = columns[index], values[index]
+		case tsqueryOID:
+			stored[index], searched[index] = "record_send(ROW("+columns[index]+"))", "record_send(ROW("+values[index]+"))"
+		}
+	}
+	return isUnlockedSQL + " AND " + formatImageEquality(stored, searched)
 }

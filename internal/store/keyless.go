@@ -41,7 +41,7 @@ func (c column) formatHashTerm(expression string) string {
 
 func (c column) canHoldArray() bool { return c.InnerKind == "c" || c.InnerType != c.BaseType }
 
-// isHashable reports whether the row index can have the column. ALTER TYPE would outdate the hash of a composite,
+// isHashable reports whether the column's hash in the row index never changes. ALTER TYPE would outdate that of a composite,
 // and ALTER EXTENSION can give a type a binary format.
 func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !c.hasInexactText() }
 
@@ -69,18 +69,22 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 			count, strings.Join(d.listComparableValues(values), ", "), source)
 		count = "source.total"
 	}
-	candidates := fmt.Sprintf("ONLY %s AS candidate WHERE %s", d.name, condition)
+	addresses := fmt.Sprintf("SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s", d.name, condition)
 	if !slices.ContainsFunc(d.columns, column.hasInexactText) { // Otherwise the order also chooses between different values.
-		candidates = fmt.Sprintf(`ONLY %s AS candidate WHERE candidate.ctid = ANY (ARRAY(
-			SELECT candidate.ctid FROM %s AND candidate.xmax = '0' UNION ALL SELECT candidate.ctid FROM %[2]s AND candidate.xmax <> '0' LIMIT %s + %d))`,
-			d.name, candidates, count, maxSurplusCandidates)
+		addresses = fmt.Sprintf("%s AND candidate.xmax = '0' UNION ALL %[1]s AND candidate.xmax <> '0' LIMIT %s + %d",
+			addresses, count, maxSurplusCandidates)
+	}
+	addresses = "ARRAY(" + addresses + ")"
+	if len(d.digestedColumns) > 0 && d.countIndexedColumns() == len(d.columns) { // The shared scan runs only if the digest finds too few.
+		addresses = fmt.Sprintf("coalesce((SELECT array_agg(ctid) FROM (%s LIMIT %s + %d) AS found HAVING count(*) >= %[2]s), %[4]s)",
+			d.formatDuplicateSearch(columns, values), count, maxSurplusCandidates, addresses)
 	}
 	built.description = "DELETE from " + d.name
 	built.sql = fmt.Sprintf(`
 		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
 			SELECT chosen.ctid FROM %s, LATERAL (
-				SELECT candidate.ctid FROM %s ORDER BY %s LIMIT %s) AS chosen))`,
-		d.name, source, candidates, order, count)
+				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE candidate.ctid = ANY (%[3]s) ORDER BY %s LIMIT %s) AS chosen))`,
+		d.name, source, addresses, order, count)
 }
 
 func (d *tableDefinition) addCollatedColumns(built *rowStatement) []string {
@@ -91,7 +95,7 @@ func (d *tableDefinition) addCollatedColumns(built *rowStatement) []string {
 	return values
 }
 
-// formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different
+// formatSharedScan returns the condition that finds a row's candidates if not all columns are hashed, so that any number of different
 // rows can have one hash. The statement reads those once for all of its rows, into a map from a digest of all columns to addresses.
 func (d *tableDefinition) formatSharedScan(columns, values []string, source string) string {
 	terms := d.listRowIndexTerms(values)
@@ -150,7 +154,7 @@ func (d *tableDefinition) listComparableValues(expressions []string) []string {
 	return terms
 }
 
-// listRowIndexTerms returns the columns of a keyless table's index, over one expression per column. It has none if no column is hashable.
+// listRowIndexTerms returns the terms of a keyless table's index for hashedColumns, over one expression per column.
 // The terms for given types must never change, because existing indexes are recognized only by what rowIndexDescription has.
 //
 // A time and an integer, or else two integers, precede a hash of the other columns. So an append-only table appends to its index too.
@@ -172,6 +176,15 @@ func (d *tableDefinition) listRowIndexTerms(expressions []string) (terms []strin
 		terms = append(terms, d.formatRowHash(hashed, expressions))
 	}
 	return terms
+}
+
+// formatIndexedDigest returns the index's last term, which has digestedColumns. DDL can outdate it, so a row that it misses can still exist.
+func (d *tableDefinition) formatIndexedDigest(expressions []string) string {
+	fields := make([]string, len(d.digestedColumns))
+	for position, index := range d.digestedColumns {
+		fields[position] = expressions[index]
+	}
+	return "slipstream.digest_record(ROW(" + strings.Join(fields, ", ") + "))"
 }
 
 // formatRowIndexCondition compares the index's terms of columns with searchedTerms.

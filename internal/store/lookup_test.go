@@ -135,18 +135,23 @@ func TestKeyLookupUsesTheKeyIndex(t *testing.T) {
 func TestKeylessDeleteTakesLinearTime(t *testing.T) {
 	f := newLookupFixture(t)
 	const packedID = "((n::int8 << 32) + n)"
-	var constantColumns string
-	for index := range maxHashedColumns {
-		constantColumns += fmt.Sprintf("json '1' AS constant_%d, ", index)
+	formatConstants := func(count int) (selectList string) {
+		for index := range count {
+			selectList += fmt.Sprintf("json '1' AS constant_%d, ", index)
+		}
+		return selectList
 	}
+	constantColumns := formatConstants(maxHashedColumns)
 	for isIndexed, expressions := range map[bool][]string{
 		true: {
 			"to_json(n)", "n::text::citext", "ARRAY[n]", "int4range(0, n)", "int4multirange(int4range(0, n))", "point(n, n)", "n::money", "n::bit(16)", "n::nested_code",
 			"array_fill('x'::label_domain, ARRAY[n])", "('Ab' || n)::login", `('Ab' || n)::login COLLATE "C"`, "to_tsvector('simple', n::text)", "'x'::nested_label AS label, n",
 			packedID, packedID + "::large_id", strings.ReplaceAll(constantColumns, "json '1'", packedID) + "n",
+			"(n, 1)::pair", "ARRAY[(n, 1)::pair]", "n::text::ltree", "('a & (!b & c) <-> ' || n)::tsquery", "ARRAY[('a & !b <-> ' || n)::tsquery]",
+			constantColumns + "n",
+			"(1, 1)::pair AS constant, " + packedID, formatConstants(maxHashedColumns+maxInlineDigestedColumns-2) + "n",
 		},
-		false: {"(n, 1)::pair", "ARRAY[(n, 1)::pair]", "n::text::ltree", "('a & (!b & c) <-> ' || n)::tsquery", "ARRAY[('a & !b <-> ' || n)::tsquery]", constantColumns + "n",
-			"(1, 1)::pair AS constant, " + packedID},
+		false: {formatConstants(maxHashedColumns+maxInlineDigestedColumns) + "n"},
 	} {
 		for _, expression := range expressions {
 			for _, otherColumn := range []string{"", ", text 'constant' AS kind"} {

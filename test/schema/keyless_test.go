@@ -128,28 +128,41 @@ func TestRowIndexFollowsTheTypesOfItsLeadingColumns(t *testing.T) {
 	checkUndisturbed(t, c)
 }
 
-// A mass update repeats such a scan for each batch, and so takes quadratic time.
-func TestKnownIssueUnindexedColumnsMakeAnUpdateReadAllRows(t *testing.T) {
+// A mass update would repeat a scan for each batch, and so take quadratic time.
+func TestKeylessUpdateReadsFewRows(t *testing.T) {
 	t.Parallel()
 	const rowCount = 2000
-	c := clustertest.Start(t, clustertest.Options{Fixture: fmt.Sprintf(`CREATE TYPE pair AS (a int, b int);
+	var constantColumns string
+	for index := range 100 {
+		constantColumns += fmt.Sprintf("0 AS constant_%d, ", index)
+	}
+	c := clustertest.Start(t, clustertest.Options{Fixture: fmt.Sprintf(`CREATE TYPE pair AS (a int, b timestamptz);
 		CREATE TABLE indexed AS SELECT 0 AS amount, n::text AS value FROM generate_series(1, %d) n;
-		CREATE TABLE composite AS SELECT amount, (value::int, 0)::pair AS value FROM indexed`, rowCount)})
+		CREATE TABLE composite AS SELECT amount, (value::int, now())::pair AS value FROM indexed;
+		CREATE TABLE query AS SELECT amount, ('a & !' || value)::tsquery AS value FROM indexed;
+		CREATE TABLE wide AS SELECT amount, %s value FROM indexed`, rowCount, constantColumns)})
+	tables := []string{"indexed", "composite", "query", "wide"}
+	if c.GetRelayStatus(t, 0).Source == "wal" {
+		c.ExecPrimary(t, `CREATE TABLE document (amount int, value xml)`)
+		c.ExecPrimary(t, `INSERT INTO document SELECT amount, ('<?xml version="1.0"?><a>' || value || '</a>')::xml FROM indexed`)
+		tables = append(tables, "document")
+	}
+	c.ExecPrimary(t, "ALTER TYPE pair ADD ATTRIBUTE c int")
+	c.WaitUntilCaughtUp(t)
 	store := c.ConnectStore(t, 0)
-	checkUpdate := func(table string) error {
+	for _, table := range tables {
 		getStatistic := func(expression string) int {
 			return pgtest.QueryValue[int](t, store, "SELECT "+expression+" FROM pg_stat_user_tables WHERE relid = $1::text::regclass", table)
 		}
 		c.ExecPrimary(t, "UPDATE "+table+" SET amount = 1 WHERE ctid = '(0,1)'")
 		pgtest.WaitUntil(t, "the store has reported the update of table "+table, func() bool {
-			c.ExecPrimary(t, "INSERT INTO "+table+" VALUES (2, NULL)") // A backend reports its statistics only after a transaction.
+			c.ExecPrimary(t, "INSERT INTO "+table+" (amount) VALUES (2)") // A backend reports its statistics only after a transaction.
 			return getStatistic("n_tup_del") == 1 && getStatistic("idx_scan") > 0
 		})
 		if readCount := getStatistic("idx_tup_fetch"); readCount >= rowCount {
-			return fmt.Errorf("an update of one row of table %s read %d rows, expected fewer than %d", table, readCount, rowCount)
+			t.Errorf("an update of one row of table %s read %d rows, expected fewer than %d", table, readCount, rowCount)
 		}
-		return nil
 	}
-	testsupport.RequireNoError(t, checkUpdate("indexed"))
-	testsupport.ExpectKnownIssue(t, "Quadratic updates without a key", "composite read", checkUpdate("composite"))
+	// These outdate the digests. Half of the identical rows are written afterwards.
+	runWithoutCopies(t, c, "ALTER TYPE pair DROP ATTRIBUTE a", "INSERT INTO composite TABLE composite", "UPDATE composite SET amount = amount + 1")
 }

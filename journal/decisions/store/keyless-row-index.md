@@ -49,4 +49,16 @@ A replica's CPU time for an `UPDATE` of a table with 20,000 distinct values, one
 | 1,000,000 | 43 s | 31 s |
 | 2,000,000 | 126 s | 44 s |
 
-**Open.** A statement still reads all rows that agree in the indexed columns if the table has a composite, `xml` or `tsquery` column, or more than 64.
+## Composite, `xml` and `tsquery` columns, and those beyond 64
+
+These had no stable hash, so each batch of deletes read all rows that agreed in the other columns. A mass update took quadratic time.
+
+| Option | Verdict, by reading |
+|---|---|
+| Hash them, and build the index again after `ALTER TYPE` | An instant command would make a large table unreadable. |
+| Hash a composite's fields | It misses arrays of composites, `xml` and wide tables. |
+| Keep one scan's addresses for the whole transaction | 12 bytes for each row in each of 16 workers, and a single update still scans. |
+| **A last index column with a digest of their text, as a hint** | Chosen. A delete that finds too few rows through it falls back to the scan, so no DDL can make it miss a row. |
+
+The digest ignores trailing NULLs, so `ADD ATTRIBUTE` outdates nothing. **Wrong guess:** that a `tsquery` has one image. Its input and receive functions
+order the operands differently, so the hint compares its binary format.

@@ -126,7 +126,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.is_user_defined(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'))
-        AND (catalog <> 'pg_proc'::regclass OR object_oid <> 'slipstream.send_record'::regproc); -- Row indexes call it.
+        AND (catalog <> 'pg_proc'::regclass OR object_oid <> ALL ( -- Row indexes call these.
+            '{slipstream.send_record,slipstream.digest_record}'::regproc[]));
 END $$;
 
 -- The functions and operators that an object calls and that a role of the primary could define.

@@ -6,9 +6,10 @@
 CREATE OR REPLACE FUNCTION slipstream.parse_function_body(p pg_proc, search_path text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     probe text := 'slipstream.function_probe_' || pg_backend_pid()::text;
+    source text := regexp_replace(p.prosrc, '^([ \t\n\r]*--[^\n\r]*[\n\r])+', ''); -- Leading comments can have semicolons.
     -- Without a semicolon, the text cannot end the statement that contains it.
-    body text := CASE (SELECT lanname FROM pg_language WHERE oid = p.prolang) WHEN 'sql' THEN substring(p.prosrc FROM '^([^;]*)[;\s]*$')
-        WHEN 'plpgsql' THEN substring(p.prosrc FROM '(?i)^\s*BEGIN\s+RETURN\M([^;]*);\s*END[;\s]*$') END;
+    body text := CASE (SELECT lanname FROM pg_language WHERE oid = p.prolang) WHEN 'sql' THEN substring(source FROM '^([^;]*)[;\s]*$')
+        WHEN 'plpgsql' THEN substring(source FROM '(?i)^\s*BEGIN\s+RETURN\M([^;]*);\s*END[;\s]*$') END;
     statement text := format(E'CREATE FUNCTION %s(%s) RETURNS %s RETURN (%s\n); SET LOCAL search_path = pg_catalog, pg_temp',
         probe, pg_get_function_identity_arguments(p.oid), pg_get_function_result(p.oid), body);
     tree text;
@@ -82,6 +83,12 @@ BEGIN
     IF p.prosecdef OR p.proretset OR p.prokind <> 'f' OR function_oid = ANY (callers) OR cardinality(callers) >= maximum_function_count
             OR p.proargdefaults::text ~ '\{(?!CONST )' OR NOT coalesce('search_path' = ALL (SELECT split_part(unnest(p.proconfig), '=', 1)), true) THEN
         RETURN NULL;
+    END IF;
+    -- Applications declare the extension's unaccent(regdictionary, text) again, as IMMUTABLE.
+    IF p.prosrc = 'unaccent_dict' AND p.pronargs = 2 AND EXISTS (SELECT FROM pg_proc WHERE proname = 'unaccent'
+            AND (prolang, probin, prosrc, proargtypes, prorettype, proisstrict) = (p.prolang, p.probin, p.prosrc, p.proargtypes, p.prorettype, p.proisstrict)
+            AND NOT slipstream.is_user_defined('pg_proc', oid)) THEN
+        RETURN functions;
     END IF;
     search_path := coalesce(substring(p.proconfig[1] FROM '=(.*)$'), search_path);
     tree := slipstream.parse_function_body(p, search_path);

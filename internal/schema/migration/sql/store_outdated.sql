@@ -10,7 +10,8 @@ BEGIN
         RETURN '';
     END IF;
     search_path := coalesce(substring(p.proconfig[1] FROM '=(.*)$'), search_path);
-    tree := regexp_replace(concat(slipstream.parse_function_body(p, search_path), p.proargdefaults), ' :(\w*location|stmt_len|list_start|list_end) -?\d+', '', 'g');
+    tree := regexp_replace(concat(slipstream.parse_function_body(p, search_path), p.proargdefaults, p.probin),
+        ' :(\w*location|stmt_len|list_start|list_end) -?\d+', '', 'g');
     RETURN concat(tree, (SELECT string_agg(slipstream.parse_function_calls(parts[1]::oid, search_path), '')
         FROM regexp_matches(tree, ' :(?:op)?funcid (\d+)', 'g') parts WHERE parts[1]::oid >= 16384));
 END $$;
