@@ -16,7 +16,7 @@ func TestLongRemainderDelaysOnlyItsTable(t *testing.T) {
 			var hasBacklog bool
 			s = newScenario(t, Config{WorkersPerTransaction: 4, OnBacklog: func(backlog Backlog) {
 				hasBacklog = true
-				if err := s.store.checkBacklog(backlog, s.primary.getState(backlog.Position)); err != nil {
+				if err := s.store.checkBacklog(t, backlog, s.primary); err != nil {
 					t.Error(err)
 				}
 			}})

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
@@ -44,10 +43,6 @@ func (d *deferredRows) tryAddRow(table *rowset.Table, row *change.Change) bool {
 }
 
 func (d *deferredRows) listTables() []change.TableID { return slices.Sorted(maps.Keys(d.tables)) }
-
-func (d *deferredRows) prependTo(later commit.Blocks) commit.Blocks {
-	return slices.Concat(slices.Collect(maps.Values(d.tables))...).prependTo(later)
-}
 
 // checkDeferredRows precedes the schema change in payload. A table whose deferred rows cannot pass it is copied.
 func (w *serialWriter) checkDeferredRows(ctx context.Context, payload []byte) error {

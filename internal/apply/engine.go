@@ -63,6 +63,8 @@ type Config struct {
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed work, and postpones segments until
 	// a stream is complete. It is for an Engine that shares its store with one that has priority, and can end a session but not a segment.
 	KeepForeignSessions bool
+	// HasNoUndoRecords rules out early inserts. It is for a Store whose recovery cannot delete them.
+	HasNoUndoRecords bool
 	// OnBacklog, if set, lets a commit leave tables behind, instead of making all others wait for their rows. It must not block.
 	// Apply skips such tables until their catch-up has made them ready, through RunBetweenCommits.
 	OnBacklog func(Backlog)
@@ -140,6 +142,10 @@ func New(config Config) *Engine {
 		limits.ReplayEnd = config.ReplayEnd
 		limits.MaxPendingChanges, limits.MaxRemainder, limits.CutoffPeriodTicks = maxPendingChanges, maxRemainder, int(cutoffPeriod/monitorPeriod)
 	}
+	batchLimits := batch.NewLimits(processorCount)
+	if config.HasNoUndoRecords {
+		batchLimits.MaxInsertSessions = 0
+	}
 	engine := &Engine{
 		config:         config,
 		queues:         queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
@@ -147,7 +153,7 @@ func New(config Config) *Engine {
 		done:           make(chan struct{}),
 		spareSession:   make(chan Session, 1),
 		history:        config.Start.History,
-		batch:          batchWriter{limits: batch.NewLimits(processorCount)},
+		batch:          batchWriter{limits: batchLimits},
 		inbox:          inbox{received: config.Start.Position},
 		shared:         stream.Shared{Limits: limits, Committed: config.Start.Position, SpeculativeRollbacks: &config.Counters.SpeculativeRollbacks, Logger: config.Logger},
 		tasks:          map[*runningTask]struct{}{},

@@ -130,7 +130,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: &counters.Counters, Logger: slog.New(slog.DiscardHandler),
 			OnBacklog: func(backlog Backlog) {
 				counters.backlogs.Add(1)
-				if err := store.checkBacklog(backlog, primary.getState(backlog.Position)); err != nil {
+				if err := store.checkBacklog(t, backlog, primary); err != nil {
 					t.Error(err)
 				}
 			},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/batch"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
@@ -142,21 +143,17 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	}); err != nil {
 		return err
 	}
-	backlog := Backlog{History: e.history, Position: position, Changes: writer.deferred.prependTo(writer.held.blocks.prependTo(work.Postponed)), Close: func() {}}
+	var transaction *backlog.Transaction
 	if sealed != nil {
-		backlog.Close = sealed.Close
 		e.runLocked(func() {
 			sealed.EndDecision()
 			e.releaseWorkerSession(work.Decider)
 			e.removeStream(sealed)
 			e.dispatcherWake.Signal()
 		})
+		transaction = sealed.TakeTransaction()
 	}
-	if writer.hasBacklog() {
-		e.config.OnBacklog(backlog)
-	} else {
-		e.goroutines.Go(backlog.Close)
-	}
+	writer.announceBacklog(transaction)
 	e.config.Counters.Transactions.Add(1)
 	e.config.Counters.Changes.Add(work.ChangeCount)
 	return e.finishUnit(ctx, position, writer.loadedCatalog)

@@ -132,40 +132,6 @@ func (s *modelSession) insertShadowRows(name string) error {
 	return nil
 }
 
-// checkBacklog fails unless the backlog gives the tables that wait for it the primary's rows.
-func (m *modelStore) checkBacklog(backlog Backlog, expected modelState) error {
-	defer backlog.Close()
-	private, catalog := newModelStore(1, 0), rowset.Catalog{}
-	private.committed = m.copyCommitted()
-	for id := change.TableID(1); id <= modelTableCount; id++ {
-		if private.committed[formatReasonKey(id)].value == catchingUpPrefix+backlog.Position.String() {
-			delete(private.committed, formatReasonKey(id))
-			catalog[id] = newModelTable(id, "", "")
-		}
-	}
-	session := &modelSession{store: private, latest: map[string]*modelRow{}}
-	var builder rowset.Builder
-	builder.Reset(catalog, rowset.Whole)
-	if backlog.Changes != nil {
-		for block, err := range backlog.Changes {
-			if err == nil {
-				err = builder.AddEncoded(block)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	if err := session.Apply(context.Background(), builder.Finish()); err != nil {
-		return err
-	}
-	actual := private.committed
-	if actual.applyWrites(session.writes); !maps.Equal(selectReadable(actual, actual), selectReadable(expected, actual)) {
-		return fmt.Errorf("the backlog at %s gives %v; expected %v", backlog.Position, actual, expected)
-	}
-	return nil
-}
-
 // copyTables gives the tables that apply skips their rows of source.
 func (m *modelStore) copyTables(source modelState) {
 	m.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -105,6 +106,7 @@ type modelStore struct {
 	checkpointCount   atomic.Int64
 	shadows           []string
 	installedRowCount int
+	backlogs          []backlog.Record
 }
 
 func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {

@@ -66,10 +66,10 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	}
 	const description = "recover the store"
 	recovery := commit.Recovery{Writer: sessions[0], Reader: sessions[1]}
+	writer := e.newSerialWriter(sessions[0], e.shared.Committed)
+	writer.isCatalogStale = true
 	recovery.ApplyPending = func(ctx context.Context, pending commit.Blocks) error {
 		e.config.Logger.Info("applying the pending changes of a committed transaction", "position", e.shared.Committed)
-		writer := e.newSerialWriter(sessions[0], e.shared.Committed)
-		writer.isCatalogStale = true
 		return writer.applyBlocks(ctx, pending)
 	}
 	if e.config.SetUpStore != nil {
@@ -110,6 +110,7 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 		e.scheduleAllStreams()
 	})
 	previous.Close()
+	writer.announceBacklog(nil)
 	e.dropShadows(shadows)
 	return e.publishSnapshot(ctx)
 }

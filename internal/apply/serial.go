@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -57,6 +57,9 @@ type serialWriter struct {
 	deferred deferredRows
 	// catchUpTables have had an action that can leave them behind.
 	catchUpTables []change.TableID
+	// selection is nil, or has the rows that the pending changes omit. backlogID is zero unless a table catches up.
+	selection *backlog.Selection
+	backlogID backlog.ID
 }
 
 func (e *Engine) newSerialWriter(session Session, position change.Position) *serialWriter {
@@ -76,17 +79,12 @@ func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) er
 			return cmp.Or(w.write.Wait(), err)
 		}
 	}
-	for _, step := range []func(context.Context) error{w.flushSchemaChanges, w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.suspendDeferredTables, w.reloadCatalog} {
+	for _, step := range []func(context.Context) error{w.flushSchemaChanges, w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.suspendDeferredTables, w.reloadCatalog, w.recordBacklog} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// hasBacklog follows applyBlocks.
-func (w *serialWriter) hasBacklog() bool {
-	return slices.ContainsFunc(w.catchUpTables, func(id change.TableID) bool { return w.catalog[id] == nil })
 }
 
 func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) error {
@@ -137,6 +135,10 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 }
 
 func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
+	if selection, err := backlog.ParseSelection(payload); selection != nil || err != nil {
+		w.selection = selection
+		return err
+	}
 	action, err := change.ParseTableAction(payload)
 	if err != nil {
 		return err
@@ -161,6 +163,9 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 		if err := w.checkHeldRows(ctx); err != nil {
 			return err
 		}
+	}
+	if action.LacksRows && !w.selection.HasTable(action.Table) {
+		action.CatchUpFrom = 0 // The pending changes of earlier releases do not name the omitted rows.
 	}
 	return w.applyAction(ctx, *action)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
@@ -14,15 +13,6 @@ import (
 )
 
 const dropRetryDelay = time.Second
-
-// Backlog is what the tables that a commit has left to catch up lack at its position.
-type Backlog struct {
-	History  change.History
-	Position change.Position
-	// Changes is nil if they lack no rows. It is valid until Close.
-	Changes commit.Blocks
-	Close   func()
-}
 
 // sessionPlanner is the stream.Planner of one Route task.
 type sessionPlanner struct {

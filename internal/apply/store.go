@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/apply/stream"
@@ -68,6 +69,8 @@ type Session interface {
 	Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error
 	ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error
 	ApplyTableAction(ctx context.Context, action change.TableAction, barrier change.Barrier) error
+	// RecordBacklog stores record for those of its tables that are catching up from its position. It returns zero if none is.
+	RecordBacklog(ctx context.Context, record backlog.Record) (backlog.ID, error)
 	// PreviewSchemaChange and CreateShadow are those of stream.Planner.
 	PreviewSchemaChange(ctx context.Context, earlier stream.Preview, payload []byte) (stream.Preview, []change.TableEffect, error)
 	CreateShadow(ctx context.Context, request stream.ShadowRequest) (*rowset.Table, error)

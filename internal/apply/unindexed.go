@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 
-	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
@@ -31,23 +30,6 @@ func (b rowBlocks) appendRow(row *change.Change) rowBlocks {
 	}
 	b[len(b)-1] = row.AppendTo(b[len(b)-1])
 	return b
-}
-
-// prependTo returns the rows, followed by later. Like that, the result is nil without a row.
-func (b rowBlocks) prependTo(later commit.Blocks) commit.Blocks {
-	if len(b) == 0 {
-		return later
-	}
-	return func(yield func([]byte, error) bool) {
-		for _, block := range b {
-			if !yield(block, nil) {
-				return
-			}
-		}
-		if later != nil {
-			later(yield)
-		}
-	}
 }
 
 // checkHeldRows follows the last change of the primary. If one has outdated any held row, the tables of all are copied.

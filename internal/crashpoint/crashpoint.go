@@ -32,6 +32,12 @@ const (
 	MidSpill            Point = "mid-spill"
 )
 
+// The steps of a catch-up: it has a record and has applied nothing, or it has committed a part of its backlog.
+const (
+	BeforeCatchUp     Point = "before-catch-up"
+	AfterBacklogPiece Point = "after-backlog-piece"
+)
+
 // The steps of a store in memory: writing its base image, restoring that, and replacing its data directory.
 const (
 	MidImage          Point = "mid-image"

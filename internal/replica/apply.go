@@ -129,7 +129,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 		SetUpStore: func(ctx context.Context) error {
-			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database, start, copier) }); err != nil {
+			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database, start) }); err != nil {
 				return setUpError{err}
 			}
 			s.setUpFailureCount = 0
@@ -181,7 +181,7 @@ type setUpError struct{ error }
 func (e setUpError) Unwrap() error { return e.error }
 
 // setUpStore does what needs the locks of undecided work, and has to precede any further change of the store.
-func (s *supervisor) setUpStore(ctx context.Context, database string, start commit.Decision, copier *tablesync.Synchronizer) error {
+func (s *supervisor) setUpStore(ctx context.Context, database string, start commit.Decision) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (s *supervisor) setUpStore(ctx context.Context, database string, start comm
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}
-	if err := s.resolveRejectedRow(ctx, database, start, copier); err != nil {
+	if err := s.resolveRejectedRow(ctx, database, start); err != nil {
 		return err
 	}
 	return s.openDatabase(ctx, database)

@@ -12,14 +12,15 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
-	"slipstream/internal/replica/tablesync"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/store"
 )
 
 const (
@@ -119,8 +120,8 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 	return true
 }
 
-// resolveRejectedRow takes the store's latest decision, and the copier of the run of apply that starts from it.
-func (s *supervisor) resolveRejectedRow(ctx context.Context, database string, start commit.Decision, copier *tablesync.Synchronizer) error {
+// resolveRejectedRow takes the store's latest decision.
+func (s *supervisor) resolveRejectedRow(ctx context.Context, database string, start commit.Decision) error {
 	rejected := s.rejectedRow.unresolved
 	if rejected == nil {
 		return nil
@@ -134,10 +135,10 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, database string, st
 			*alwaysCopied = append(*alwaysCopied, rejected.Table)
 			return fmt.Errorf("apply starts again to copy table %d, which the failed transaction itself makes ready", rejected.Table)
 		}
-		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position, s.config.Schema)
-		if needsCatchUp {
-			copier.AcceptSlowTable(rejected.Table, start.History, start.Position)
-		}
+		err = schema.ResolveRejectedRow(ctx, conn, rejected, start.Position, s.config.Schema, func() error {
+			_, err := store.CreateCatchUp(ctx, conn, backlog.Record{Progress: backlog.Progress{History: start.History, Position: start.Position}, Tables: []change.TableID{rejected.Table}})
+			return err
+		})
 		if err == nil {
 			s.rejectedRow.unresolved = nil
 		}

@@ -110,17 +110,20 @@ func (e *RejectedRowError) IsDuplicateKey() bool {
 // So it is after an inexact row. If no index is the cause, the table is copied.
 //
 // Apply must be stopped. RunMaintenance must not run before the write has been repeated. A refusal waits for the table's readers.
-// With needsCatchUp, which follows ErrSlowRows, the table lacks only the commits after the store's position.
+// After ErrSlowRows it calls recordCatchUp in its transaction if the table lacks only the commits after the store's position.
 func ResolveRejectedRow(
-	ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position, options Options,
-) (needsCatchUp bool, _ error) {
+	ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position, options Options, recordCatchUp func() error,
+) error {
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) (err error) {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
 		switch {
 		case errors.Is(rejected, ErrSlowRows):
-			needsCatchUp, err = session{store}.suspendSlowTable(ctx, rejected.Table, position)
+			var needsCatchUp bool
+			if needsCatchUp, err = (session{store}).suspendSlowTable(ctx, rejected.Table, position); needsCatchUp && err == nil {
+				err = recordCatchUp()
+			}
 		case rejected.isUndelivered():
 			err = session{store}.resolveUndeliveredRow(ctx, rejected, options.getSource())
 		default:
@@ -132,9 +135,9 @@ func ResolveRejectedRow(
 		return err
 	})
 	if err != nil {
-		return false, fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
+		return fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
 	}
-	return needsCatchUp, nil
+	return nil
 }
 
 func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {

@@ -33,6 +33,6 @@ func TestAuxiliaryStoreDetectsADeadlockWithASchemaChange(t *testing.T) {
 		_, err := auxiliary.ListLockWaits(ctx)
 		return errors.Is(err, tablestate.ErrOutdatedCopy)
 	})
-	f.require(DiscardAuxiliaryWork(ctx, config))
+	f.require(RecoverAuxiliary(ctx, config))
 	f.require(alteration.Close())
 }

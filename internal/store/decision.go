@@ -62,7 +62,11 @@ func (s *session) checkDecidedTransactions(ctx context.Context, ids []commit.Pre
 }
 
 func (s *session) CommitPrepared(ctx context.Context, id commit.PreparedID) error {
-	return s.runCommand(ctx, "COMMIT PREPARED "+sqltext.QuoteLiteral(string(id)))
+	return s.runCommand(ctx, formatCommitPrepared(id))
+}
+
+func formatCommitPrepared(id commit.PreparedID) string {
+	return "COMMIT PREPARED " + sqltext.QuoteLiteral(string(id))
 }
 
 func (s *session) RollBackPrepared(ctx context.Context, id commit.PreparedID) error {
@@ -79,6 +83,7 @@ func (s *session) ListPrepared(ctx context.Context) ([]commit.PreparedID, error)
 func (s *session) CommitDecision(_ context.Context, decision commit.Decision) error {
 	s.addBegin()
 	if s.store.isAuxiliary() {
+		s.addCatchUpProgress(decision)
 		return s.commitTransaction()
 	}
 	if decision.Pending != nil {
@@ -106,20 +111,24 @@ func (s *session) addPendingRecord(pending commit.Blocks) error {
 
 func (s *session) CommitPending(context.Context) error {
 	s.addBegin()
-	if !s.store.isAuxiliary() {
+	if s.store.isAuxiliary() {
+		s.addCatchUpStatement(finishCatchUpPendingStatement)
+	} else {
 		s.pipeline.addStatement(removePendingStatement, anyRowCount, nil)
 	}
 	return s.commitTransaction()
 }
 
-// ReadDecision returns the zero value for an auxiliary store, so that recovery rolls back all its prepared transactions.
+// ReadDecision adds the transactions that the catch-ups have decided. An auxiliary store returns only those.
 func (s *session) ReadDecision(ctx context.Context) (decision commit.Decision, err error) {
-	if s.store.isAuxiliary() {
-		return decision, nil
+	catchUpIDs, err := listCatchUpTransactions(ctx, s.conn)
+	if err != nil || s.store.isAuxiliary() {
+		return commit.Decision{PreparedIDs: catchUpIDs}, err
 	}
 	if decision, err = readProgress(ctx, s.conn); err != nil {
 		return decision, err
 	}
+	decision.PreparedIDs = append(decision.PreparedIDs, catchUpIDs...)
 	if err := s.checkDecidedTransactions(ctx, decision.PreparedIDs); err != nil {
 		return decision, err
 	}

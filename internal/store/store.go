@@ -43,8 +43,9 @@ type Config struct {
 	Schema   schema.Options
 	// AuxiliaryTables, if not nil, makes this an auxiliary store for catching up after a table
 	// copy. It writes only these tables, whatever their state, ignores schema changes and
-	// records no position, so its work is void after a failure.
+	// records its position in CatchUp.
 	AuxiliaryTables []change.TableID
+	CatchUp         *CatchUp
 	// AuxiliarySlot, from 0 to 9, differs between the auxiliary stores that are open at once. Each ends only the earlier work of its own slot.
 	AuxiliarySlot int
 	// KeepsCopies spares the sessions and prepared transactions of table copies and auxiliary stores, which are still running.
@@ -104,8 +105,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return store, nil
 }
 
-// DiscardAuxiliaryWork leaves no session or prepared transaction of the auxiliary store that config describes.
-func DiscardAuxiliaryWork(ctx context.Context, config Config) error {
+// RecoverAuxiliary leaves no session or prepared transaction of the auxiliary store that config describes.
+func RecoverAuxiliary(ctx context.Context, config Config) error {
 	ctx, closeSession := context.WithCancel(ctx)
 	defer closeSession()
 	store, err := Open(ctx, config)
@@ -117,11 +118,8 @@ func DiscardAuxiliaryWork(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	ids, err := session.ListPrepared(ctx)
-	if err != nil {
-		return err
-	}
-	return commit.RollBackPrepared(ctx, session, ids)
+	_, err = commit.Recover(ctx, commit.Recovery{Writer: session, Reader: session}) // It has no pending changes to read.
+	return err
 }
 
 // Close closes the connections for lock monitoring and prefetching. Sessions close with the context of their Connect.

@@ -55,10 +55,8 @@ func (s *session) CommitInserts(ctx context.Context, inserts []commit.EarlyInser
 	if err := s.verifyRows(ctx, unverified); err != nil {
 		return err
 	}
-	if !s.store.isAuxiliary() {
-		for _, position := range positions {
-			s.addUndoRecord(inserts, position)
-		}
+	for _, position := range positions {
+		s.addUndoRecord(inserts, position)
 	}
 	// An insert writes all its rows or fails, so the commit need not wait for the check of the row counts.
 	startTime := time.Now()

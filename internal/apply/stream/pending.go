@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 )
@@ -86,7 +88,7 @@ func (w *pendingWriter) addRow(key pendingKey, row *change.Change) {
 }
 
 // storeBlocks ends a chunk. isAllPending says that none of its changes has another destination.
-func (w *pendingWriter) storeBlocks(routes Queue, sequence int, isAllPending bool) (_ []pendingBlock, err error) {
+func (w *pendingWriter) storeBlocks(routes backlog.Queue, sequence int, isAllPending bool) (_ []pendingBlock, err error) {
 	for index := 0; index < len(w.blocks) && err == nil; index++ {
 		block, encoded := &w.blocks[index], w.buffers[index]
 		block.entry, block.sequence, block.weight = noEntry, sequence, max(block.weight, uint64(len(encoded))/bytesPerParallelChange)
@@ -193,21 +195,19 @@ func (p *pendingPlan) newBlockReader(block pendingBlock) blockReader {
 	return func() ([]byte, error) { return p.stream.storage.Routes.Read(block.entry) }
 }
 
-// listBlocks returns the fields of a Result.
-func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
-	var applied, omitted, discarded []blockReader
+// listBlocks returns Result.Pending.
+func (p *pendingPlan) listBlocks() commit.Blocks {
+	var applied []blockReader
 	addAction := func(action change.TableAction) {
 		applied = append(applied, func() ([]byte, error) { return action.Encode(), nil })
 	}
 	finalActions, isCopyRequested, hasOverflow := map[change.TableID]change.TableAction{}, map[*treatment]bool{}, map[pendingKey]bool{}
-	// selectList returns the list for the next rows with key, and requests the action that their omission needs.
-	selectList := func(key pendingKey) *[]blockReader {
+	// planRows reports whether the commit applies the next rows with key, and otherwise requests the action that their omission needs.
+	planRows := func(key pendingKey) (isApplied bool) {
 		switch planned := p.treatments[key.getGeneration()]; {
 		case p.superseded.containsRun(key):
 		case key.isOverflow:
-			if hasOverflow[key] = true; p.stream.isLast(key) {
-				return &omitted
-			}
+			hasOverflow[key] = true
 		case planned != nil && planned.isCopied:
 			if !isCopyRequested[planned] {
 				addAction(change.TableAction{Table: key.id, LacksRows: true})
@@ -215,11 +215,10 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 			isCopyRequested[planned] = true
 		case planned != nil && planned.isPostponed && p.stream.isLast(key):
 			finalActions[key.id] = change.TableAction{Table: key.id, LacksRows: true}
-			return &omitted
 		default:
-			return &applied
+			return true
 		}
-		return &discarded
+		return false
 	}
 	for _, block := range p.blocks {
 		switch {
@@ -229,19 +228,17 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 			action.LacksRows = hasOverflow[block.pendingKey]
 			addAction(action)
 		case block.workerRows != nil:
-			originals := map[*[]blockReader]map[change.TableID]change.TableID{}
+			originals := map[change.TableID]change.TableID{}
 			for _, tally := range block.workerRows.tallies {
-				key := p.stream.getRemainderKey(tally.Table.ID)
-				list := selectList(key)
-				if originals[list] == nil {
-					originals[list] = map[change.TableID]change.TableID{}
-					*list = append(*list, p.stream.newRemainderReader(block, originals[list]))
+				if key := p.stream.getRemainderKey(tally.Table.ID); planRows(key) {
+					originals[tally.Table.ID] = key.id
 				}
-				originals[list][tally.Table.ID] = key.id
 			}
-		default:
-			list := selectList(block.pendingKey)
-			*list = append(*list, p.newBlockReader(block))
+			if len(originals) > 0 {
+				applied = append(applied, p.stream.newRemainderReader(block, originals))
+			}
+		case planRows(block.pendingKey):
+			applied = append(applied, p.newBlockReader(block))
 		}
 	}
 	for id := range p.stream.router.tables {
@@ -251,12 +248,16 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 			finalActions[id] = action
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(finalActions)) {
+	ids := slices.Sorted(maps.Keys(finalActions))
+	if incomplete := slices.DeleteFunc(slices.Clone(ids), func(id change.TableID) bool { return !finalActions[id].LacksRows }); len(incomplete) > 0 {
+		applied = append(applied, sync.OnceValues(func() ([]byte, error) { return p.stream.encodeSelection(incomplete) }))
+	}
+	for _, id := range ids {
 		action := finalActions[id]
 		action.CatchUpFrom = p.stream.position
 		addAction(action)
 	}
-	return joinBlocks(applied), joinBlocks(omitted)
+	return joinBlocks(applied)
 }
 
 func joinBlocks(readers []blockReader) commit.Blocks {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
@@ -133,6 +134,10 @@ func (s Storage) visitChunk(sequence int, visit func(offset int, next *change.Ch
 	if err != nil {
 		return err
 	}
+	return visitEncoded(encoded, visit)
+}
+
+func visitEncoded(encoded []byte, visit func(offset int, next *change.Change) error) error {
 	offset := -1
 	return change.VisitChanges(encoded, func(next *change.Change) error {
 		offset++
@@ -144,12 +149,22 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	r, indexes := t.Stream.router, t.chunks[sequence].indexRange
 	c := chunkRouter{router: r, task: t, sequence: sequence, planner: planner, routed: route{destinationsEntry: noEntry, uniform: newDestination(skippedBucket)}}
 	routed, voided := &c.routed, t.voided.Intersect(indexes)
+	if routed.digest = getDigest(t.earlierRoutes); len(t.routes) > 0 {
+		routed.digest = getDigest(t.routes)
+	}
 	if voided.CountMissing(indexes) == 0 {
 		return *routed, nil
 	}
+	encoded, err := t.Stream.storage.Changes.Read(sequence)
+	if err == nil {
+		err = routed.digest.AddChunk(encoded, indexes, voided)
+	}
+	if err != nil {
+		return *routed, err
+	}
 	r.destinations = r.destinations[:0]
 	r.pending.reset()
-	err := t.Stream.storage.visitChunk(sequence, func(offset int, next *change.Change) (err error) {
+	err = visitEncoded(encoded, func(offset int, next *change.Change) (err error) {
 		target := newDestination(skippedBucket)
 		if c.offset = offset; len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
 			target, err = c.routeChange(next)
@@ -182,7 +197,7 @@ func (s Storage) visitBuckets(sequence int, routed route, buckets bucketSet, vis
 		if destinations != nil {
 			target = destination{bucket(destinations[2*offset]), bucket(destinations[2*offset+1])}
 		}
-		if !selectChangePart(next, buckets.hasBucket(target.old), buckets.hasBucket(target.new)) {
+		if !backlog.NewParts(buckets.hasBucket(target.old), buckets.hasBucket(target.new)).Select(next) {
 			return nil
 		}
 		for _, redirected := range slices.Backward(routed.redirections) {
@@ -225,18 +240,8 @@ func (c *chunkRouter) routeChange(next *change.Change) (target destination, err 
 	if min(target.old, target.new) < keyBucketCount {
 		c.pending.addWorkerRow(c.recent.table, c.offset, next)
 	}
-	if selectChangePart(next, target.old == pendingBucket, target.new == pendingBucket) {
+	if backlog.NewParts(target.old == pendingBucket, target.new == pendingBucket).Select(next) {
 		c.addPendingRow(next)
 	}
 	return target, nil
-}
-
-// selectChangePart reduces a change to its effects on the old key, the new one or both, and reports whether any is left.
-func selectChangePart(routed *change.Change, hasOld, hasNew bool) bool {
-	if hasOld && !hasNew {
-		*routed, _ = rowset.SplitUpdate(routed)
-	} else if hasNew && !hasOld {
-		_, *routed = rowset.SplitUpdate(routed)
-	}
-	return hasOld || hasNew
 }

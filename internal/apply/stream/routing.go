@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
@@ -26,6 +27,8 @@ type route struct {
 	redirections      []redirection
 	// table is one of the tables that workers write, for the status.
 	table *rowset.Table
+	// digest covers this chunk and all earlier ones.
+	digest backlog.Digest
 }
 
 // redirection sends the rows of a table to a shadow table, from the change with offset on.

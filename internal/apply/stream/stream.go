@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -65,18 +66,10 @@ func (s *Shared) MayHoldLocks() bool { return s.transactionCount+s.segmentCount 
 // MeasureSealed returns the number and the size of the streams that have committed on the primary but not in the store.
 func (s *Shared) MeasureSealed() (count int, byteCount int64) { return s.sealedCount, s.sealedBytes }
 
-// Queue is an append-only sequence of immutable entries, numbered from zero, that is safe for concurrent use.
-type Queue interface {
-	// Append adds the entry even if it returns an error.
-	Append(entry []byte) (sequence int, _ error)
-	Read(sequence int) ([]byte, error)
-	Close()
-}
-
 // Storage holds a stream's bulk data.
 type Storage struct {
 	// Changes has one entry for each chunk. Routes has what the router derives from them.
-	Changes, Routes Queue
+	Changes, Routes backlog.Queue
 }
 
 // Phase is a stream's stage of life.
@@ -295,9 +288,7 @@ type Result struct {
 	Decider     *Worker
 	PreparedIDs []commit.PreparedID
 	// Pending is nil, or has the changes that must follow those of the workers. Its iteration needs no lock.
-	Pending commit.Blocks
-	// Postponed is nil, or has the rows of the tables that Pending leaves to catch up.
-	Postponed   commit.Blocks
+	Pending     commit.Blocks
 	ChangeCount uint64
 }
 
@@ -305,7 +296,7 @@ type Result struct {
 func (s *Stream) BeginDecision() Result {
 	s.phase = Deciding
 	result := Result{PreparedIDs: s.ListSegmentIDs(), ChangeCount: s.getEndIndex()}
-	result.Pending, result.Postponed = s.planPending().listBlocks()
+	result.Pending = s.planPending().listBlocks()
 	if index := slices.IndexFunc(s.workers, (*Worker).HasTransaction); index >= 0 {
 		result.Decider = s.workers[index]
 	}

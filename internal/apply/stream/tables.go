@@ -59,6 +59,8 @@ type tableState struct {
 	sequence int
 	mode     tableMode
 	rowRun
+	// firstIndex is that of the change with which the version has begun.
+	firstIndex uint64
 	// shadow can be nil for a load, all of whose rows then overflow.
 	shadow *rowset.Table
 	// isLoad is set from change.LoadBegun on, and isLoading until change.LoadEnded.
@@ -168,7 +170,7 @@ func (c *chunkRouter) beginRun(id change.TableID, mode tableMode) *tableState {
 	if action, isNeeded := state.getInstallation(id); isNeeded {
 		c.pending.addInstallation(pendingKey{id, state.rowRun, true}, action, state.hasLoadedRows)
 	}
-	*state = tableState{sequence: c.sequence, mode: mode, rowRun: rowRun{state.version + 1, state.generation},
+	*state = tableState{sequence: c.sequence, mode: mode, rowRun: rowRun{state.version + 1, state.generation}, firstIndex: c.task.chunks[c.sequence].Start + uint64(c.offset),
 		emptiedVersion: state.emptiedVersion, truncatedVersion: state.truncatedVersion, isDropped: state.isDropped}
 	if mode == emptied && state.emptiedVersion == 0 {
 		state.emptiedVersion = state.version

@@ -2,19 +2,21 @@ package tablesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/apply"
-	"slipstream/internal/apply/rowset"
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
+	"slipstream/internal/queue"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
@@ -22,135 +24,201 @@ import (
 )
 
 const (
-	// backlogStreamID is no transaction ID of the primary.
-	backlogStreamID = 1
 	// maxIndexBuilds limits the tables whose key indexes are built at once.
 	maxIndexBuilds = 4
 	// maxRunningBacklogs lets a catch-up run beside a long one.
 	maxRunningBacklogs = 2
+	// maxCatchUpAttempts is the number of failures without progress after which the tables of a catch-up are copied.
+	maxCatchUpAttempts = 3
 )
 
-// backlogKey identifies a backlog. That of a slow table is its own, because another catch-up from that position can be running or have failed.
-type backlogKey struct {
-	position  change.Position
-	slowTable change.TableID
-}
-
-// getBacklogKey returns the key of the backlog that the table waits for. That of a table which is not catching up matches no backlog.
-func getBacklogKey(table tablestate.Table) backlogKey {
-	if table.Cause == tablestate.CauseSlowCatchUp {
-		return backlogKey{table.CatchUpFrom, table.ID}
-	}
-	return backlogKey{position: table.CatchUpFrom}
-}
-
-type queuedBacklog struct {
-	apply.Backlog
-	// slowTable is 0 for the backlog of a large transaction.
-	slowTable change.TableID
-}
-
-func (b queuedBacklog) getKey() backlogKey { return backlogKey{b.Position, b.slowTable} }
-
-// backlogQueue passes backlogs from the engine to the Synchronizer. A table whose backlog is lost is copied instead.
+// backlogQueue has the records of slipstream.catch_up that wait for a slot, or are running.
 type backlogQueue struct {
-	mutex    sync.Mutex
-	backlogs []queuedBacklog
-	// unfinished has the keys of the queued and of the running backlogs.
-	unfinished []backlogKey
-	added      notify.Signal
+	mutex   sync.Mutex
+	waiting []apply.Backlog
+	running []backlog.ID
+	added   notify.Signal
 }
 
-func (q *backlogQueue) addBacklog(backlog queuedBacklog) {
+// addBacklog accepts a record that is already known.
+func (q *backlogQueue) addBacklog(added apply.Backlog) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.getKey())
-	q.added.Broadcast()
+	switch index := slices.IndexFunc(q.waiting, func(other apply.Backlog) bool { return other.ID == added.ID }); {
+	case slices.Contains(q.running, added.ID):
+		added.Transaction.Close()
+	case index < 0:
+		q.waiting = append(q.waiting, added)
+		q.added.Broadcast()
+	case added.Transaction != nil:
+		q.waiting[index] = added
+	}
 }
 
 // takeBacklog waits for the oldest backlog. The caller calls finishBacklog.
-func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest queuedBacklog, err error) {
+func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest apply.Backlog, err error) {
 	err = q.added.WaitUntil(ctx, &q.mutex, func() bool {
-		if len(q.backlogs) == 0 {
+		if len(q.waiting) == 0 {
 			return false
 		}
-		oldest = q.backlogs[0]
-		q.backlogs = slices.Delete(q.backlogs, 0, 1)
+		oldest = q.waiting[0]
+		q.waiting, q.running = slices.Delete(q.waiting, 0, 1), append(q.running, oldest.ID)
 		return true
 	})
 	return oldest, err
 }
 
-func (q *backlogQueue) finishBacklog(backlog queuedBacklog) {
-	backlog.Close()
+func (q *backlogQueue) finishBacklog(finished apply.Backlog) {
+	finished.Transaction.Close()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := slices.Index(q.unfinished, backlog.getKey())
-	q.unfinished = slices.Delete(q.unfinished, index, index+1)
-}
-
-// hasBacklog reports whether an unfinished backlog will make the table ready.
-func (q *backlogQueue) hasBacklog(table tablestate.Table) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return slices.Contains(q.unfinished, getBacklogKey(table))
+	q.running = slices.DeleteFunc(q.running, func(id backlog.ID) bool { return id == finished.ID })
 }
 
 // discardBacklogs follows the end of the engine and of Run.
 func (q *backlogQueue) discardBacklogs() {
-	for _, backlog := range q.backlogs {
-		backlog.Close()
+	for _, discarded := range q.waiting {
+		discarded.Transaction.Close()
 	}
 }
 
 // AcceptBacklog is apply.Config.OnBacklog.
-func (s *Synchronizer) AcceptBacklog(backlog apply.Backlog) {
-	s.backlogs.addBacklog(queuedBacklog{Backlog: backlog})
+func (s *Synchronizer) AcceptBacklog(accepted apply.Backlog) { s.backlogs.addBacklog(accepted) }
+
+// queueRecordedCatchUps queues the records that the engine has not announced, such as those from before a restart. It skips that of a running copy.
+func (s *Synchronizer) queueRecordedCatchUps(ctx context.Context, conn *pgx.Conn) error {
+	records, err := store.ListCatchUps(ctx, conn)
+	for _, record := range records {
+		if !slices.ContainsFunc(s.listClaimedTables(), func(claimed tablestate.Table) bool { return slices.Contains(record.Tables, claimed.ID) }) {
+			s.backlogs.addBacklog(apply.Backlog{ID: record.ID})
+		}
+	}
+	return err
 }
 
-// AcceptSlowTable follows a tablestate.CatchUpRequest with IsSlow, from the store's position.
-func (s *Synchronizer) AcceptSlowTable(table change.TableID, history change.History, position change.Position) {
-	s.backlogs.addBacklog(queuedBacklog{apply.Backlog{History: history, Position: position, Close: func() {}}, table})
-}
-
-// applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like Run.
+// applyBacklogs runs the recorded catch-ups. Their tables need no copy, unless that fails. It returns like Run.
 func (s *Synchronizer) applyBacklogs(ctx context.Context, slot int) error {
 	for {
-		backlog, err := s.backlogs.takeBacklog(ctx)
+		taken, err := s.backlogs.takeBacklog(ctx)
 		if err != nil {
 			return err
 		}
-		err = s.node.RunWithLockPriority(ctx, s.config.Store.Database, func(conn *pgx.Conn) error { return s.applyBacklog(ctx, conn, backlog, slot) })
-		s.backlogs.finishBacklog(backlog)
-		if s.setSlotBusy(slot, false); err == nil || ctx.Err() != nil {
-			continue
-		}
-		if err = fmt.Errorf("apply the postponed rows of the commit at %s: %w", backlog.Position, err); needsApplyRestart(err) {
+		run := catchUpRun{Backlog: taken, slot: slot}
+		err = s.repeatCatchUp(ctx, &run)
+		s.backlogs.finishBacklog(run.Backlog)
+		if s.setSlotBusy(slot, false); err != nil {
 			return err
 		}
-		s.config.Logger.Warn("a table copy will be repeated", "reason", err)
 	}
 }
 
-func (s *Synchronizer) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
+// catchUpRun is the state that the attempts of one catch-up share.
+type catchUpRun struct {
+	apply.Backlog
+	slot int
+	// attemptCount is the number of those that have begun at progress.
+	attemptCount int
+	progress     backlog.Progress
+}
+
+// repeatCatchUp returns when the record is deleted, or like Run.
+func (s *Synchronizer) repeatCatchUp(ctx context.Context, run *catchUpRun) error {
+	for isAbandoned := false; ; {
+		run.attemptCount++
+		err := s.node.RunWithLockPriority(ctx, s.config.Store.Database, func(conn *pgx.Conn) error {
+			if !isAbandoned {
+				if err := s.resumeCatchUp(ctx, conn, run); err != nil {
+					return err
+				}
+			}
+			return store.DeleteCatchUp(ctx, conn, run.ID)
+		})
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err = fmt.Errorf("catch up from %s: %w", run.progress.Position, err); needsApplyRestart(err) {
+			return err
+		}
+		isLost := errors.Is(err, store.ErrLostCatchUp) || errors.Is(err, backlog.ErrDifferentTransaction) || relay.NeedsSeed(err)
+		if isAbandoned = isAbandoned || isLost || run.attemptCount >= maxCatchUpAttempts; isAbandoned {
+			s.config.Logger.Warn("a table copy will be repeated", "reason", err)
+		} else {
+			s.config.Logger.Warn("a catch-up will be resumed", "reason", err)
+		}
+		notify.Sleep(ctx, min(minCopyRetryDelay<<min(run.attemptCount-1, 10), maxCopyRetryDelay))
+	}
+}
+
+func (s *Synchronizer) resumeCatchUp(ctx context.Context, conn *pgx.Conn, run *catchUpRun) error {
 	startTime := time.Now()
-	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
-	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return getBacklogKey(table) != backlog.getKey() }); len(tables) == 0 {
+	begun, guard, err := beginCatchUp(ctx, conn, run.ID)
+	if err != nil || guard == nil {
 		return err
 	}
+	if begun.Progress != run.progress {
+		run.progress, run.attemptCount = begun.Progress, 1
+	}
+	s.setSlotBusy(run.slot, true)
 	hold, err := relay.Hold(ctx, s.node.NewRelayConfig())
 	if err != nil {
 		return err
 	}
 	defer hold.Close()
-	guard, err := newDefinitionGuard(ctx, conn, tables)
-	if err != nil || len(guard.tables) == 0 {
+	if begun.Selection != nil && run.Transaction == nil {
+		s.config.Logger.Info("resuming a catch-up from the relay's log", "tables", tablestate.FormatNames(guard.tables),
+			"position", begun.Position, "offset", begun.Offset, "changes", begun.Selection.Digest.ChangeCount)
+		if run.Transaction, err = s.fetchTransaction(ctx, &begun.Record); err != nil {
+			return err
+		}
+	}
+	if err := s.fillLookupIndexes(ctx, guard.tables); err != nil {
 		return err
 	}
-	s.setSlotBusy(slot, true)
+	// A slow table that rejoined the engine before its slow commit would stall it again.
+	for guard.tables[0].Cause == tablestate.CauseSlowCatchUp && !s.node.HasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
+		if !notify.Sleep(ctx, tableStatePollPeriod) {
+			return ctx.Err()
+		}
+	}
+	if err := s.runCatchUp(ctx, guard, begun, run.Transaction, run.slot); err != nil {
+		return err
+	}
+	s.config.Logger.Info("tables have caught up with a large transaction", "tables", tablestate.FormatNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
+	return s.node.RefreshTableStatus(ctx, conn)
+}
+
+// beginCatchUp returns no guard if the record is valid for no table.
+func beginCatchUp(ctx context.Context, conn *pgx.Conn, id backlog.ID) (*store.CatchUp, *definitionValidator, error) {
+	// The guard precedes the check of the record, so it notices each change that the check does not.
+	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	labels, err := readEnumLabels(ctx, conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	begun, err := store.BeginCatchUp(ctx, conn, id)
+	if err != nil || len(begun.Tables) == 0 {
+		return nil, nil, err
+	}
+	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return !slices.Contains(begun.Tables, table.ID) }); len(tables) < len(begun.Tables) {
+		return nil, nil, errCopyOutdated
+	}
+	return begun, &definitionValidator{conn: conn, tables: tables, enumLabels: labels}, nil
+}
+
+func (s *Synchronizer) fetchTransaction(ctx context.Context, record *backlog.Record) (*backlog.Transaction, error) {
+	subscription := relay.Subscribe(s.node.NewRelayConfig(), record.History, record.Position-1)
+	defer subscription.Close()
+	queues := queue.NewPool(s.config.SpillDirectory, catchUpQueueBytes, &atomic.Uint64{})
+	return record.FetchTransaction(ctx, subscription.Next, func() backlog.Queue { return queues.NewQueue() })
+}
+
+func (s *Synchronizer) fillLookupIndexes(ctx context.Context, tables []tablestate.Table) error {
 	var builds errgroup.Group
 	builds.SetLimit(maxIndexBuilds)
-	for _, table := range guard.tables {
+	for _, table := range tables {
 		builds.Go(func() error {
 			conn, err := store.ConnectForCopy(ctx, s.config.Store.Server, s.config.Store.Database)
 			if err != nil {
@@ -160,59 +228,16 @@ func (s *Synchronizer) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog
 			return schema.FillLookupIndex(ctx, conn, table)
 		})
 	}
-	if err := builds.Wait(); err != nil {
-		return err
-	}
-	// A slow table that rejoined the engine before its slow commit would stall it again.
-	for backlog.slowTable != 0 && !s.node.HasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
-		if !notify.Sleep(ctx, tableStatePollPeriod) {
-			return ctx.Err()
+	return builds.Wait()
+}
+
+// FindOldestPosition returns the position after which the recorded catch-ups need the log, or zero.
+func FindOldestPosition(ctx context.Context, conn *pgx.Conn) (oldest change.Position, _ error) {
+	records, err := store.ListCatchUps(ctx, conn)
+	for _, record := range records {
+		if len(record.Tables) > 0 && (oldest == 0 || record.Position <= oldest) {
+			oldest = record.Position - 1
 		}
 	}
-	nulls, err := findTransientNulls(ctx, conn, guard.tables, backlog.Changes)
-	if err != nil {
-		return err
-	}
-	backlog.Changes = replaceTransientNulls(backlog.Changes, nulls)
-	if err := s.catchUp(ctx, guard, backlog.Backlog, slot); err != nil {
-		return err
-	}
-	s.config.Logger.Info("tables have caught up with a large transaction", "tables", tablestate.FormatNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
-	return s.node.RefreshTableStatus(ctx, conn)
-}
-
-// backlogLog has the changes of a backlog as one streamed transaction, and then the log after it.
-type backlogLog struct {
-	apply.Log
-	position change.Position
-	// readBlock is nil once the transaction has been committed.
-	readBlock func() ([]byte, error, bool)
-	endIndex  uint64
-}
-
-// prependBacklog returns the log and its start. The caller calls stop after the last read.
-func prependBacklog(backlog apply.Backlog, later apply.Log) (_ apply.Log, start change.Position, stop func()) {
-	if backlog.Changes == nil {
-		return later, backlog.Position, func() {}
-	}
-	readBlock, stop := iter.Pull2(backlog.Changes)
-	return &backlogLog{Log: later, position: backlog.Position, readBlock: readBlock}, backlog.Position - 1, stop
-}
-
-func (l *backlogLog) Next(ctx context.Context) ([]change.Record, error) {
-	if l.readBlock == nil {
-		return l.Log.Next(ctx)
-	}
-	block, err, isFound := l.readBlock()
-	if !isFound {
-		l.readBlock = nil
-		return []change.Record{{Kind: change.KindStreamCommit, Stream: backlogStreamID, Position: l.position}}, nil
-	}
-	var summary rowset.Summary
-	if err == nil {
-		err = summary.Add(block, nil)
-	}
-	firstIndex := l.endIndex
-	l.endIndex += uint64(summary.ChangeCount)
-	return []change.Record{{Kind: change.KindChunk, Stream: backlogStreamID, FirstIndex: firstIndex, EndIndex: l.endIndex, Changes: block}}, err
+	return oldest, err
 }

@@ -1,14 +1,17 @@
 package tablesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
@@ -30,37 +33,67 @@ const (
 
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
-// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to the main engine.
-func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, backlog apply.Backlog, slot int) error {
+// catchUp follows a copy of the guarded tables at position. After a failure they are copied again, unless the store or the replica restarts.
+func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, history change.History, position change.Position, slot int) error {
+	if _, err := guard.acceptRevisions(ctx); err != nil {
+		return err
+	}
+	var begun *store.CatchUp
+	if err := pgx.BeginFunc(ctx, guard.conn, func(pgx.Tx) error {
+		id, err := store.CreateCatchUp(ctx, guard.conn, backlog.Record{Progress: backlog.Progress{History: history, Position: position}, Tables: guard.listTableIDs()})
+		if err == nil {
+			begun, err = store.BeginCatchUp(ctx, guard.conn, id)
+		}
+		return cmp.Or(err, guard.check(ctx))
+	}); err != nil {
+		return err
+	}
+	err := s.runCatchUp(ctx, guard, begun, nil, slot)
+	if err != nil && ctx.Err() == nil && !needsApplyRestart(err) {
+		return errors.Join(err, store.DeleteCatchUp(ctx, guard.conn, begun.ID))
+	}
+	return err
+}
+
+// runCatchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to the main engine.
+func (s *Synchronizer) runCatchUp(ctx context.Context, guard *definitionValidator, begun *store.CatchUp, transaction *backlog.Transaction, slot int) error {
+	crashpoint.Pass(crashpoint.BeforeCatchUp)
 	revisedTables, err := guard.acceptRevisions(ctx)
 	if err != nil {
 		return err
 	}
 	config := s.config.Store
-	config.AuxiliarySlot = slot
+	config.AuxiliarySlot, config.AuxiliaryTables, config.CatchUp = slot, guard.listTableIDs(), begun
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
 	// ctx outlasts the engine, whose end must not close the guard's connection.
 	config.BeforeCommit = func() error { return guard.check(ctx) }
-	for _, table := range guard.tables {
-		config.AuxiliaryTables = append(config.AuxiliaryTables, table.ID)
-	}
 	auxiliary, err := store.Open(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer auxiliary.Close()
-	subscription := relay.Subscribe(s.node.NewRelayConfig(), backlog.History, backlog.Position)
+	subscription := relay.Subscribe(s.node.NewRelayConfig(), begun.History, begun.Position)
 	defer subscription.Close()
-	source, startPosition, stopReading := prependBacklog(backlog, subscription)
-	defer stopReading()
-	log, start := newLimitedLog(revisedLog{source, revisedTables}, startPosition), commit.Decision{History: backlog.History, Position: startPosition}
+	source, start := &backlogLog{Log: subscription, position: begun.Position}, commit.Decision{History: begun.History, Position: begun.Position}
+	if begun.HasBacklog() {
+		blocks := begun.ListBlocks(transaction)
+		nulls, err := findTransientNulls(ctx, guard.conn, guard.tables, blocks)
+		if err != nil {
+			return err
+		}
+		readBlock, stopReading := iter.Pull2(replaceTransientNulls(blocks, nulls))
+		defer stopReading()
+		source.readBlock, start.Position = readBlock, 0
+	}
+	log := newLimitedLog(revisedLog{source, revisedTables}, start.Position)
+	source.waitUntilApplied, begun.GetOffset = log.waitUntilPublished, source.endOffset.Load
 
 	engineCtx, stopEngine := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
 		stopEngine(apply.New(apply.Config{
-			Store: auxiliary, Log: refreshCheckingLog{log, config.AuxiliaryTables}, Publisher: log, Start: start, KeepForeignSessions: true,
+			Store: auxiliary, Log: refreshCheckingLog{log, config.AuxiliaryTables}, Publisher: log, Start: start, KeepForeignSessions: true, HasNoUndoRecords: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
 			SpillDirectory: s.config.SpillDirectory, Logger: s.config.Logger.With("catching_up", tablestate.FormatNames(guard.tables)),
 		}).Run(engineCtx))
@@ -71,7 +104,7 @@ func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, 
 		running.Wait()
 		cleanupCtx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 		defer cancel()
-		return store.DiscardAuxiliaryWork(cleanupCtx, config)
+		return store.RecoverAuxiliary(cleanupCtx, config)
 	})
 	defer func() { _ = stop() }() // The next copy, and the recovery of the store, repeat the cleanup.
 
@@ -96,7 +129,7 @@ func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, 
 			}
 			defer s.node.RequireImage()
 			crashpoint.Pass(crashpoint.BeforeTableReady)
-			return markReady(ctx, guard)
+			return markReady(ctx, guard, begun.ID)
 		})
 		if !errors.Is(err, errHandoverTimeout) {
 			return err
@@ -123,7 +156,7 @@ func ChangeTableStates(ctx context.Context, conn *pgx.Conn, update func() error)
 	})
 }
 
-func markReady(ctx context.Context, guard *definitionValidator) error {
+func markReady(ctx context.Context, guard *definitionValidator, id backlog.ID) error {
 	if err := guard.check(ctx); err != nil {
 		return err
 	}
@@ -133,6 +166,6 @@ func markReady(ctx context.Context, guard *definitionValidator) error {
 				return err
 			}
 		}
-		return nil
+		return store.DeleteCatchUp(ctx, guard.conn, id)
 	})
 }

@@ -52,6 +52,13 @@ func (g *definitionValidator) acceptRevisions(ctx context.Context) (map[change.T
 	return revisedTables, nil
 }
 
+func (g *definitionValidator) listTableIDs() (ids []change.TableID) {
+	for _, table := range g.tables {
+		ids = append(ids, table.ID)
+	}
+	return ids
+}
+
 func (g *definitionValidator) listUnchangedTables(ctx context.Context) ([]tablestate.Table, error) {
 	noted := make(map[change.TableID]tablestate.Table, len(g.tables))
 	for _, table := range g.tables {

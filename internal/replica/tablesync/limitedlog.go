@@ -72,6 +72,10 @@ func (l *limitedLog) advanceTo(ctx context.Context, limit change.Position) error
 	return l.waitUntil(ctx, func() bool { return l.published == l.delivered && (l.delivered == limit || l.nextCommit > limit) })
 }
 
+func (l *limitedLog) waitUntilPublished(ctx context.Context, position change.Position) error {
+	return l.waitUntil(ctx, func() bool { return l.published >= position })
+}
+
 func (l *limitedLog) Publish(_ context.Context, position change.Position) error {
 	l.update(func() { l.published = position })
 	return nil

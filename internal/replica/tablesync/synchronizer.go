@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
@@ -116,10 +117,13 @@ func (s *Synchronizer) SetEngine(engine *apply.Engine) { s.leader.setEngine(engi
 // Close releases the queued backlogs. It follows the end of Run and of the main engine.
 func (s *Synchronizer) Close() { s.backlogs.discardBacklogs() }
 
-// WatchTableStates requests a copy while a table needs one.
+// WatchTableStates requests a copy while a table needs one, and finds the recorded catch-ups.
 func (s *Synchronizer) WatchTableStates(ctx context.Context, conn *pgx.Conn) error {
 	return notify.RepeatPeriodically(ctx, tableStatePollPeriod, func() error {
 		if hasCandidate, err := tablestate.HasCopyingTable(ctx, conn); !hasCandidate {
+			return err
+		}
+		if err := s.queueRecordedCatchUps(ctx, conn); err != nil {
 			return err
 		}
 		tables, err := s.listUnclaimedTables(ctx, conn)
@@ -237,8 +241,13 @@ func (s *Synchronizer) hasFreeCopySlot() bool {
 	return slices.ContainsFunc(s.slots[:maxRunningCopies], func(state slotState) bool { return len(state.tables) == 0 })
 }
 
-// listUnclaimedTables returns the tables in tablestate.Copying for which no backlog is queued or running, and that no slot copies.
+// listUnclaimedTables returns the tables in tablestate.Copying that have no valid record of a catch-up, and that no slot copies.
 func (s *Synchronizer) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]tablestate.Table, error) {
+	// The first list has the catch-ups that end while the tables are loaded, and the second those that begin.
+	earlierRecords, err := store.ListCatchUps(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
 	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -247,26 +256,15 @@ func (s *Synchronizer) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) 
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
-		return table.State != tablestate.Copying || s.backlogs.hasBacklog(table) || s.isClaimed(table) || slices.Contains(deferred, table.ID)
-	}), nil
-}
-
-// listTablesToCopy includes a table that is catching up only if its backlog is lost.
-func (s *Synchronizer) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]tablestate.Table, error) {
-	earlier, err := s.listUnclaimedTables(ctx, conn)
-	if !slices.ContainsFunc(earlier, tablestate.Table.IsCatchingUp) {
-		return earlier, err
-	}
-	// The engine hands a backlog over only after its commit.
-	if err := s.leader.runBetweenCommits(ctx, func(change.Position) error { return nil }); err != nil {
+	records, err := store.ListCatchUps(ctx, conn)
+	if err != nil {
 		return nil, err
 	}
-	earlier = slices.DeleteFunc(earlier, s.backlogs.hasBacklog)
-	tables, err := s.listUnclaimedTables(ctx, conn)
+	records = append(records, earlierRecords...)
 	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
-		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other tablestate.Table) bool { return getBacklogKey(other) == getBacklogKey(table) })
-	}), err
+		hasRecord := slices.ContainsFunc(records, func(record backlog.Record) bool { return slices.Contains(record.Tables, table.ID) })
+		return table.State != tablestate.Copying || hasRecord || s.isClaimed(table) || slices.Contains(deferred, table.ID)
+	}), nil
 }
 
 // copyAttempt is the work of one call of copyTables.
@@ -284,7 +282,7 @@ func (s *Synchronizer) claimTables(ctx context.Context, conn *pgx.Conn, slot, fa
 	s.claimMutex.Lock()
 	defer s.claimMutex.Unlock()
 	s.updateSlot(slot, func(state *slotState) { state.tables = nil })
-	tables, err := s.listTablesToCopy(ctx, conn)
+	tables, err := s.listUnclaimedTables(ctx, conn)
 	var minOpenTime time.Duration
 	// The tables of one attempt become ready together, so the small ones get their own. After failures, each table gets its turn below.
 	if slot == smallCopySlot || len(tables) > 1 && failureCount <= 1 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
@@ -96,7 +95,7 @@ func (s *Synchronizer) copyTables(ctx context.Context, conn *pgx.Conn, attempt c
 	if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
-	if err := s.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}, attempt.slot); err != nil {
+	if err := s.catchUp(ctx, guard, source.History, source.Position, attempt.slot); err != nil {
 		return fmt.Errorf("apply the changes since the copy: %w", err)
 	}
 	s.config.Logger.Info("copied tables", "tables", tablestate.FormatNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/zeebo/xxh3"
 
-	"slipstream/internal/apply/commit"
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/change"
 	"slipstream/internal/schema/tablestate"
 )
@@ -100,7 +101,7 @@ func (n *transientNulls) replaceNulls(tuple change.Tuple) change.Tuple {
 }
 
 // findTransientNulls returns an entry for each of tables whose NULLs in blocks need to be, and may be, replaced.
-func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []tablestate.Table, blocks commit.Blocks) (map[change.TableID]*transientNulls, error) {
+func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []tablestate.Table, blocks iter.Seq2[backlog.Block, error]) (map[change.TableID]*transientNulls, error) {
 	found := map[change.TableID]*transientNulls{}
 	for _, table := range tables {
 		if nulls, err := newTransientNulls(ctx, conn, table); err != nil {
@@ -109,12 +110,12 @@ func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []tablestate
 			found[table.ID] = nulls
 		}
 	}
-	if blocks == nil || len(found) == 0 {
+	if len(found) == 0 {
 		return nil, nil
 	}
 	for block, err := range blocks {
 		if err == nil {
-			err = change.VisitChanges(block, func(c *change.Change) error {
+			err = change.VisitChanges(block.Changes, func(c *change.Change) error {
 				if nulls := found[c.Table]; nulls != nil && !nulls.observeChange(c) {
 					delete(found, c.Table)
 				}
@@ -132,14 +133,14 @@ func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []tablestate
 }
 
 // replaceTransientNulls takes the result of findTransientNulls for blocks.
-func replaceTransientNulls(blocks commit.Blocks, found map[change.TableID]*transientNulls) commit.Blocks {
+func replaceTransientNulls(blocks iter.Seq2[backlog.Block, error], found map[change.TableID]*transientNulls) iter.Seq2[backlog.Block, error] {
 	if len(found) == 0 {
 		return blocks
 	}
-	return func(yield func([]byte, error) bool) {
+	return func(yield func(backlog.Block, error) bool) {
 		for block, err := range blocks {
 			if err == nil {
-				block, err = rewriteChanges(block, func(c *change.Change) error {
+				block.Changes, err = rewriteChanges(block.Changes, func(c *change.Change) error {
 					if nulls := found[c.Table]; nulls != nil {
 						c.New = nulls.replaceNulls(c.New)
 					}

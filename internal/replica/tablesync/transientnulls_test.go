@@ -3,6 +3,7 @@ package tablesync
 import (
 	"testing"
 
+	"slipstream/internal/apply/backlog"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/tablestate"
@@ -27,7 +28,7 @@ func TestLastingNullIsNotReplaced(t *testing.T) {
 	} {
 		step.Table = table.ID
 		block = step.AppendTo(block)
-		found, err := findTransientNulls(t.Context(), conn, []tablestate.Table{table}, func(yield func([]byte, error) bool) { yield(block, nil) })
+		found, err := findTransientNulls(t.Context(), conn, []tablestate.Table{table}, func(yield func(backlog.Block, error) bool) { yield(backlog.Block{Changes: block}, nil) })
 		if testsupport.RequireNoError(t, err); len(found) > 0 != step.isReplaceable {
 			t.Errorf("after change %d, the NULLs of %d tables are replaceable; isReplaceable is %t", index, len(found), step.isReplaceable)
 		}

@@ -1,0 +1,56 @@
+package apply
+
+import (
+	"fmt"
+	"testing"
+
+	"slipstream/internal/crashpoint"
+	"slipstream/internal/postgres/pgtest"
+)
+
+const (
+	// A keyless table shows each row that is applied twice.
+	resumedFixture = `CREATE TABLE events (id int, body text); ALTER TABLE events REPLICA IDENTITY FULL;
+		INSERT INTO items SELECT id FROM generate_series(1, 1000) id`
+	resumedBackfill = `ALTER TABLE events ADD size int; SAVEPOINT s; INSERT INTO events SELECT id FROM generate_series(1, 9000) id; ROLLBACK TO s;
+		INSERT INTO events SELECT id, repeat('x', 100), 1 FROM generate_series(1, 100000) id; DELETE FROM events WHERE id % 1000 = 0`
+	resumeMessage = "resuming a catch-up from the relay's log"
+)
+
+// resumesCatchUp returns a case in which the replica is killed at point, in the catch-up with a backfill.
+func resumesCatchUp(name string, point crashpoint.Point, expectedMessage string) testCase {
+	return testCase{name, resumedFixture, func(s *scenario) {
+		messageCount := s.countLogLines(expectedMessage)
+		s.requireNoError(s.cluster.Replicas[0].Stop())
+		s.crashReplica(point, func() { s.exec(resumedBackfill, "INSERT INTO events VALUES (0); UPDATE items SET body = 'later'") })
+		s.compareTables()
+		pgtest.WaitUntil(s.T, "the log has the message "+expectedMessage, func() bool { return s.countLogLines(expectedMessage) > messageCount })
+		if count := pgtest.QueryValue[int](s.T, s.cluster.ConnectStore(s.T, 0), "SELECT count(*) FROM slipstream.catch_up"); count != 0 {
+			s.Errorf("slipstream.catch_up has %d rows; expected none", count)
+		}
+	}}
+}
+
+func TestCatchUpResumes(t *testing.T) {
+	runCases(t, amcheckOptions, []testCase{
+		resumesCatchUp("before_start", crashpoint.BeforeCatchUp, resumeMessage),
+		resumesCatchUp("after_piece", crashpoint.AfterBacklogPiece, resumeMessage),
+		resumesCatchUp("after_decision", crashpoint.AfterDecision, resumeMessage),
+		resumesCatchUp("before_ready", crashpoint.BeforeTableReady, catchUpMessage),
+		// The log has other changes at the position of the record, as it can after a change of the relay's source.
+		{"other_changes", resumedFixture, func(s *scenario) {
+			s.mayCopyTables = true
+			store := s.cluster.ConnectStore(s.T, 0)
+			position := pgtest.QueryValue[string](s.T, store, "SELECT slipstream.position()::text")
+			pgtest.Exec(s.T, store, fmt.Sprintf(`
+				CREATE FUNCTION slipstream.move_record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.position = '%s'; RETURN NEW; END $$;
+				CREATE TRIGGER move_record BEFORE INSERT ON slipstream.catch_up FOR EACH ROW WHEN (NEW.selection IS NOT NULL) EXECUTE FUNCTION slipstream.move_record();
+				ALTER TABLE slipstream.catch_up ENABLE ALWAYS TRIGGER move_record`, position))
+			s.requireNoError(s.cluster.Replicas[0].Stop())
+			s.crashReplica(crashpoint.BeforeCatchUp, func() { s.exec(resumedBackfill) })
+			if s.compareTables(); s.countLogLines("their digest is") != 1 {
+				s.Error("the log does not report the other digest")
+			}
+		}},
+	})
+}
