@@ -234,8 +234,12 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 	defer markFile.Close()
 	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
-		if err := flushes.timeFlush(func() error {
-			return s.guardFlush(ctx, conn, func(ctx context.Context) error { return flusher.Flush(ctx, committed) })
+		var catchUpStart change.Position
+		if err := s.guardFlush(ctx, conn, func(ctx context.Context) (err error) {
+			if catchUpStart, err = tablesync.FindOldestPosition(ctx, conn, committed); err != nil {
+				return err
+			}
+			return flushes.timeFlush(func() error { return flusher.Flush(ctx, committed) })
 		}); err != nil {
 			return err
 		}
@@ -249,7 +253,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))
 		subscription.ReportDurable(durable)
-		s.retainer.SetPosition(durable)
+		s.retainer.SetPosition(min(durable, catchUpStart))
 		if isFresh(s.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()
 		}

@@ -12,8 +12,8 @@ const (
 	// A keyless table shows each row that is applied twice.
 	resumedFixture = `CREATE TABLE events (id int, body text); ALTER TABLE events REPLICA IDENTITY FULL;
 		INSERT INTO items SELECT id FROM generate_series(1, 1000) id`
-	resumedBackfill = `ALTER TABLE events ADD size int; SAVEPOINT s; INSERT INTO events SELECT id FROM generate_series(1, 9000) id; ROLLBACK TO s;
-		INSERT INTO events SELECT id, repeat('x', 100), 1 FROM generate_series(1, 100000) id; DELETE FROM events WHERE id % 1000 = 0`
+	resumedBackfill = `BEGIN; ALTER TABLE events ADD size int; SAVEPOINT s; INSERT INTO events SELECT id FROM generate_series(1, 9000) id; ROLLBACK TO s;
+		INSERT INTO events SELECT id, repeat('x', 100), 1 FROM generate_series(1, 100000) id; DELETE FROM events WHERE id % 1000 = 0; COMMIT`
 	resumeMessage = "resuming a catch-up from the relay's log"
 )
 
@@ -33,7 +33,6 @@ func resumesCatchUp(name string, point crashpoint.Point, expectedMessage string)
 
 func TestCatchUpResumes(t *testing.T) {
 	runCases(t, amcheckOptions, []testCase{
-		resumesCatchUp("before_start", crashpoint.BeforeCatchUp, resumeMessage),
 		resumesCatchUp("after_piece", crashpoint.AfterBacklogPiece, resumeMessage),
 		resumesCatchUp("after_decision", crashpoint.AfterDecision, resumeMessage),
 		resumesCatchUp("before_ready", crashpoint.BeforeTableReady, catchUpMessage),

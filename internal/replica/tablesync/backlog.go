@@ -164,6 +164,7 @@ func (s *Synchronizer) resumeCatchUp(ctx context.Context, conn *pgx.Conn, run *c
 		return err
 	}
 	defer hold.Close()
+	hold.Advance(begun.Position - 1)
 	if begun.Selection != nil && run.Transaction == nil {
 		s.config.Logger.Info("resuming a catch-up from the relay's log", "tables", tablestate.FormatNames(guard.tables),
 			"position", begun.Position, "offset", begun.Offset, "changes", begun.Selection.Digest.ChangeCount)
@@ -231,13 +232,13 @@ func (s *Synchronizer) fillLookupIndexes(ctx context.Context, tables []tablestat
 	return builds.Wait()
 }
 
-// FindOldestPosition returns the position after which the recorded catch-ups need the log, or zero.
-func FindOldestPosition(ctx context.Context, conn *pgx.Conn) (oldest change.Position, _ error) {
+// FindOldestPosition returns the position after which the main engine, which is at committed, and the recorded catch-ups need the log.
+func FindOldestPosition(ctx context.Context, conn *pgx.Conn, committed change.Position) (change.Position, error) {
 	records, err := store.ListCatchUps(ctx, conn)
 	for _, record := range records {
-		if len(record.Tables) > 0 && (oldest == 0 || record.Position <= oldest) {
-			oldest = record.Position - 1
+		if len(record.Tables) > 0 {
+			committed = min(committed, record.Position-1)
 		}
 	}
-	return oldest, err
+	return committed, err
 }
