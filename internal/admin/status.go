@@ -70,6 +70,8 @@ type ReplicaStatus struct {
 	UnavailableTables []TableStatus `json:"unavailable_tables,omitempty"`
 	// SchemaProblems says which views, functions, indexes and other objects are not replicated, and why.
 	SchemaProblems []string `json:"schema_problems,omitempty"`
+	// LocalTypesReason, unless it is empty, says why a type has another OID than on the primary.
+	LocalTypesReason string `json:"local_types_reason,omitempty"`
 	// TableCopy describes the running copy of single tables, and TableCopyError why the latest attempt failed.
 	TableCopy      *SeedProgress `json:"table_copy,omitempty"`
 	TableCopyError string        `json:"table_copy_error,omitempty"`

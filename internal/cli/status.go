@@ -178,6 +178,9 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	if status.RepairCount > 0 {
 		notes = append(notes, fmt.Sprintf("apply has failed %d times and resumed without a seed, last for: %s", status.RepairCount, status.RepairReason))
 	}
+	if status.LocalTypesReason != "" {
+		notes = append(notes, "not every type has the primary's OID, because "+status.LocalTypesReason+"; seed the replica again to correct that")
+	}
 	if status.TableCopyError != "" {
 		notes = append(notes, "the latest table copy failed and is repeated: "+status.TableCopyError)
 	}

@@ -23,6 +23,8 @@ type RouterConfig struct {
 	GetLocalPassword func(role string) string
 	// GetHistory is required with TokenFile.
 	GetHistory func() History
+	// HasPrimaryTypeOIDs is optional, and gives the field of routerlink.Status.
+	HasPrimaryTypeOIDs func() bool
 }
 
 // History is what the replica knows of the primary's history. It contains every snapshot that has been published so far.

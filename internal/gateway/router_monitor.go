@@ -102,6 +102,7 @@ func (s *Server) getRouterStatus() routerlink.Status {
 		HeartbeatSilence: s.config.Publisher.GetHeartbeatSilence(),
 		SeedID:           int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
 		Point: routerlink.Point{History: history.History, Position: published.Position, StartTime: history.StartTime}}
+	status.HasPrimaryTypeOIDs = s.config.Routers.HasPrimaryTypeOIDs != nil && s.config.Routers.HasPrimaryTypeOIDs()
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness
 	}

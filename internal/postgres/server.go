@@ -47,6 +47,8 @@ type Config struct {
 	Settings map[string]string
 	// InitdbArguments follow, and so override, the defaults: encoding UTF8 and locale C.
 	InitdbArguments []string
+	// FirstOID, unless it is zero, is where Initialize lets the OID counter start.
+	FirstOID uint32
 	// RecoversByPromotion ends a crash recovery without waiting for a checkpoint, on a new timeline.
 	// It needs wal_level = replica and hot_standby = off.
 	RecoversByPromotion bool
@@ -281,6 +283,11 @@ func (s *Server) Initialize(ctx context.Context) error {
 	}, s.config.InitdbArguments...)
 	if output, err := s.RunProgram(ctx, "initdb", arguments...); err != nil {
 		return markInterruption(fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
+	}
+	if s.config.FirstOID != 0 {
+		if output, err := s.RunProgram(ctx, "pg_resetwal", "--next-oid", fmt.Sprint(s.config.FirstOID), ChildDirectory+"/"+name); err != nil {
+			return markInterruption(fmt.Errorf("pg_resetwal in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
+		}
 	}
 	return os.Rename(staging, s.DataDirectory())
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -211,7 +212,7 @@ func (n *node) openDatabase(ctx context.Context, database string) error {
 		if err := n.readerPassword.configureRole(ctx, conn); err != nil {
 			return err
 		}
-		return schema.ApplyOptions(ctx, conn, n.config.Schema)
+		return cmp.Or(schema.ApplyOptions(ctx, conn, n.config.Schema), n.refreshLocalTypes(ctx, conn))
 	}); err != nil {
 		return err
 	}
@@ -331,7 +332,7 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 			Name: parent.Name, State: string(tablestate.Unreplicated), Reason: parent.Reason, IsUnexpected: parent.IsUnexpected})
 	}
 	problems, err := tablestate.ListProblems(ctx, conn)
-	if err != nil {
+	if err = cmp.Or(err, n.refreshLocalTypes(ctx, conn)); err != nil {
 		return err
 	}
 	n.mutex.Lock()

@@ -122,6 +122,7 @@ type node struct {
 	repairReason      string
 	unavailableTables []admin.TableStatus
 	schemaProblems    []string
+	localTypesReason  string
 	isCopyingTables   bool
 	tableCopyError    error
 	// connectionError is set while the store refuses connections for a reason that no restart removes.
@@ -159,7 +160,8 @@ func Run(ctx context.Context, config Config) error {
 	n.followServerSettings()
 	n.config.Schema.GetSource = n.relaySource.get
 	n.config.Schema.FatalScripts = &schema.FatalScripts{}
-	n.config.Schema.RowComparer = schema.NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) })
+	n.config.Schema.ConnectPrimary = func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
+	n.config.Schema.RowComparer = schema.NewRowComparer(n.config.Schema.ConnectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
 	})
@@ -228,8 +230,8 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.serverConfig = postgres.Config{
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser, RecoversByPromotion: true,
-		CapturesLog: true,
-		Settings:    settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
+		CapturesLog: true, FirstOID: schema.FirstStoreOID,
+		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	if n.server, err = postgres.Open(n.serverConfig); err != nil {
 		return err

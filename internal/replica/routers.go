@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
@@ -16,7 +19,24 @@ import (
 
 func (n *node) newRouterConfig() gateway.RouterConfig {
 	return gateway.RouterConfig{TokenFile: n.config.RouterTokenFile, GetHistory: n.historyTracker.getHistory,
-		GetLocalPassword: n.getLocalPassword}
+		GetLocalPassword: n.getLocalPassword, HasPrimaryTypeOIDs: n.hasPrimaryTypeOIDs}
+}
+
+// refreshLocalTypes precedes the first snapshot of a store, and then runs periodically.
+func (n *node) refreshLocalTypes(ctx context.Context, conn *pgx.Conn) error {
+	reason, err := schema.DescribeLocalTypes(ctx, conn)
+	if err == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.localTypesReason = reason
+	}
+	return err
+}
+
+func (n *node) hasPrimaryTypeOIDs() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.localTypesReason == ""
 }
 
 func (n *node) getLocalPassword(role string) string {

@@ -65,6 +65,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
 	status.SeedCount, status.SeedReason, status.UnavailableTables = n.seedCount, n.seedReason, n.unavailableTables
 	status.SchemaProblems, status.RepairCount, status.RepairReason = n.schemaProblems, n.repairCount, n.repairReason
+	status.LocalTypesReason = n.localTypesReason
 	if n.isCopyingTables {
 		status.TableCopy = new(n.seedProgress.Get())
 	}

@@ -50,7 +50,7 @@ func (r *reconciler) runExtensionScript(ctx context.Context, extension *object, 
 	if err != nil {
 		return err
 	}
-	if err := r.runIsolatedScript(ctx, extension, run); err != nil {
+	if err := r.runIsolatedScript(ctx, extension, func() error { return r.runWithMemberTypeOIDs(ctx, extension, run) }); err != nil {
 		return err
 	}
 	r.scripts.hasRun = true

@@ -96,6 +96,9 @@ func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 		return cmp.Or[error](err, pgclient.UnsupportedError("it was renamed while it was being described"))
 	}
 	o.setStoreOID(oid)
+	if err := r.assignTypeOIDs(ctx, o); err != nil {
+		return err
+	}
 	if err := r.setOwner(ctx, o); err != nil {
 		return err
 	}

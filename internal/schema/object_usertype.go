@@ -89,6 +89,9 @@ func (r *reconciler) createType(ctx context.Context, o *object) error {
 
 // adoptType gives an extension's enum the primary's labels, and prepares its domain for the primary's constraints.
 func (r *reconciler) adoptType(ctx context.Context, o *object) error {
+	if err := r.assignTypeOIDs(ctx, o); err != nil {
+		return err
+	}
 	if o.Kind != "e" {
 		return r.dropScriptChecks(ctx, o)
 	}

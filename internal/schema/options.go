@@ -1,6 +1,10 @@
 package schema
 
 import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/change"
 	"slipstream/internal/schema/tablestate"
 )
@@ -27,6 +31,8 @@ type Options struct {
 	FatalScripts *FatalScripts
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer
+	// ConnectPrimary, unless it is nil, lets a seed read the OIDs of types that the descriptions of an earlier release lack.
+	ConnectPrimary func(context.Context) (*pgx.Conn, error)
 }
 
 // SeedPlan is the work that remains after CreateObjects.

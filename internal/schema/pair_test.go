@@ -108,7 +108,7 @@ func (p *pair) seed(source *pgx.Conn) {
 	t.Helper()
 	installation, err := postgres.Find(os.Getenv(storeBinVariable))
 	p.must(err)
-	server, err := postgres.Open(postgres.Config{Installation: installation, Directory: t.TempDir(), Superuser: "slipstream_store",
+	server, err := postgres.Open(postgres.Config{Installation: installation, Directory: t.TempDir(), Superuser: "slipstream_store", FirstOID: FirstStoreOID,
 		Settings: map[string]string{"shared_buffers": "16MB", "fsync": "off"}})
 	p.must(err)
 	t.Cleanup(func() {
@@ -351,6 +351,7 @@ func (p *pair) checkSameResult(sql string) {
 func (p *pair) checkMatch() {
 	p.t.Helper()
 	p.checkSameResult(schemaSummarySQL)
+	p.checkTypeOIDs()
 	for _, name := range p.queryLines(p.primary, `SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v')
 			AND relnamespace <> 'slipstream'::regnamespace AND relpersistence <> 't'`) {
 		p.checkSameResult("SELECT ROW(whole_row.*)::text FROM " + name + " whole_row")

@@ -99,6 +99,8 @@ type Status struct {
 	// SeedAge is the time since the store was seeded. SeedID changes with each seed, and can with a restart.
 	SeedAge time.Duration `json:"seed_age"`
 	SeedID  int64         `json:"seed_id"`
+	// HasPrimaryTypeOIDs is set if every type has the OID that it has on the primary.
+	HasPrimaryTypeOIDs bool `json:"has_primary_type_oids,omitempty"`
 	// WaitingProcessIDs are the backends whose sessions wait for a snapshot.
 	WaitingProcessIDs []uint32 `json:"waiting_process_ids,omitempty"`
 }

@@ -38,7 +38,7 @@ var storeFunctionScripts = []string{
 	"store_export",
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles", "store_object_guard",
 	"extension_members",
-	"store_extension", "store_script_roles",
+	"store_type_oids", "store_extension", "store_script_roles",
 	"store_generated", "store_reference_systems", "store_box", "store_stored_values", "store_domains",
 	"store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
 	"store_shadow", "store_large_tables",

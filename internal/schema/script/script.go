@@ -57,11 +57,17 @@ func Read(ownFiles embed.FS, names ...string) string {
 	for _, name := range names {
 		script.WriteString(readFile(ownFiles, name))
 	}
-	return strings.NewReplacer("/* fixed settings */", FormatSettings("\n    SET ", ""),
+	return Expand(script.String())
+}
+
+// Expand replaces the common placeholders in sql.
+func Expand(sql string) string {
+	sql = strings.ReplaceAll(sql, "/* member types */", readFile(commonFiles, "member_types"))
+	return strings.NewReplacer("/* type oids */", readFile(commonFiles, "type_oids"), "/* fixed settings */", FormatSettings("\n    SET ", ""),
 		"/* result settings */", strings.Join(ResultSettings, ","),
 		"/* is stored type */", storedvalue.TypeCondition, "/* rounded text code */", storedvalue.RoundedTextCode,
 		"/* stored type reason */", storedvalue.PublishedReason,
-		"/* function behavior */", readFile(commonFiles, "function_behavior")).Replace(script.String())
+		"/* function behavior */", readFile(commonFiles, "function_behavior")).Replace(sql)
 }
 
 func readFile(ownFiles embed.FS, name string) string {

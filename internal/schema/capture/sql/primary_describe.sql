@@ -125,6 +125,7 @@ BEGIN
             'member', CASE relkind WHEN 'c' THEN slipstream.is_extension_member('pg_type', reltype) ELSE slipstream.is_extension_member('pg_class', c.oid) END,
             'isPreexisting', own_only AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1 AND NOT slipstream.is_own(xmin) OFFSET 0),
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity, 'isUnlogged', relpersistence = 'u',
+            'typeOIDs', (SELECT /* type oids */::bigint[] FROM pg_type t WHERE t.oid = reltype),
             'ofType', CASE WHEN reloftype <> 0 THEN (SELECT typrelid::bigint FROM pg_type WHERE oid = reloftype) END)
         || slipstream.describe_system_columns(c.oid) || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce(slipstream.describe_view_query(c.oid, own_only), '{}')
@@ -275,7 +276,7 @@ BEGIN
     WHEN 'type' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, t.oid, 0, 0::oid, slipstream.describe_name(typname, typnamespace, typowner)
             || slipstream.describe_bindings('pg_type', t.oid, 0)
-            || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid)) || CASE typtype
+            || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid), 'typeOIDs', /* type oids */::bigint[]) || CASE typtype
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
                 'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull)
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),

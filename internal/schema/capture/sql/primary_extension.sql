@@ -33,6 +33,7 @@ BEGIN
                     UNION ALL SELECT collname FROM pg_collation WHERE tableoid = classid AND oid = objid
                     UNION ALL SELECT cfgname FROM pg_ts_config WHERE tableoid = classid AND oid = objid
                     UNION ALL SELECT dictname FROM pg_ts_dict WHERE tableoid = classid AND oid = objid) member(name) ORDER BY 1))
+        || jsonb_build_object('memberTypes', /* member types */)
         || jsonb_build_object('memberOIDs', ARRAY(
             SELECT coalesce((SELECT nullif(typrelid, 0) FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid), objid)::bigint
             FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));

@@ -67,6 +67,7 @@ DECLARE
 BEGIN
     PERFORM slipstream.deny_function(objid) FROM pg_depend WHERE classid = 'pg_proc'::regclass
         AND (refclassid, refobjid) IN (('pg_class'::regclass, c.oid), ('pg_type'::regclass, c.reltype));
+    PERFORM slipstream.release_type_oids(c.reltype);
     -- Its sequences and indexes would move with it.
     DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND (objid = c.oid OR refobjid = c.oid)
         AND (SELECT relkind = 'S' FROM pg_class WHERE oid = objid);

@@ -1,0 +1,113 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/script"
+	"slipstream/internal/sqltext"
+)
+
+// Drivers cache types by OID, and binary arrays and records contain OIDs. So a store's types have the primary's OIDs, as on a
+// physical standby. PostgreSQL lets no statement choose them, so migration/sql/store_type_oids.sql renumbers each new type.
+//
+//  1. A type is renumbered in the transaction that has created it, before any value or parsed expression can contain its OID.
+//  2. The store's own OIDs start at FirstStoreOID, so the primary's are almost always free.
+//  3. Every replicated type has the primary's OIDs unless DescribeLocalTypes says otherwise. No failure to assign them refuses an object.
+
+// FirstStoreOID is where the OID counter of a new store starts. slipstream.can_assign_type_oids has the same number.
+const FirstStoreOID = 1 << 30
+
+// The descriptions of a relation or a type have the field typeOIDsField, and that of an extension has memberTypesField.
+// Those of earlier releases have neither.
+const (
+	typeOIDsField    = "typeOIDs"
+	memberTypesField = "memberTypes"
+)
+
+// DescribeLocalTypes says why the store has a type with another OID than on the primary. It returns "" if there is none.
+func DescribeLocalTypes(ctx context.Context, store *pgx.Conn) (string, error) {
+	return pgclient.QueryValue[string](ctx, store, "SELECT coalesce(slipstream.describe_local_types(), '')")
+}
+
+// assignTypeOIDs follows the creation of o in the store. It does nothing unless o is a type or has a row type.
+func (r *reconciler) assignTypeOIDs(ctx context.Context, o *object) error {
+	if o.Class != description.ClassType && (o.Class != description.ClassRelation || o.Kind == description.KindSequence) {
+		return nil
+	}
+	var expectedOIDs []uint32
+	if encoded := o.fields[typeOIDsField]; encoded != nil {
+		if err := description.DecodeJSON(encoded, &expectedOIDs); err != nil {
+			return err
+		}
+	}
+	if o.Class == description.ClassRelation {
+		_, err := r.conn.Exec(ctx, "SELECT slipstream.assign_type_oids((SELECT reltype FROM pg_class WHERE oid = $1), $2)", o.storeOID, expectedOIDs)
+		return err
+	}
+	oid, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT slipstream.assign_type_oids($1, $2)", o.storeOID, expectedOIDs)
+	o.setStoreOID(oid)
+	return err
+}
+
+// runWithMemberTypeOIDs calls run, which runs a script of the extension in a transaction, and renumbers each type that the script creates.
+// The event trigger exists only meanwhile, because pg_dump would list it.
+func (r *reconciler) runWithMemberTypeOIDs(ctx context.Context, extension *object, run func() error) error {
+	memberTypes := sqltext.QuoteLiteral(cmp.Or(string(extension.fields[memberTypesField]), "[]"))
+	if err := r.exec(ctx, `SET LOCAL slipstream.member_types = %s;
+		CREATE EVENT TRIGGER slipstream_type_oids ON ddl_command_end WHEN TAG IN ('CREATE TYPE', 'CREATE DOMAIN', 'CREATE FUNCTION', 'CREATE TABLE',
+			'CREATE TABLE AS', 'SELECT INTO', 'CREATE VIEW', 'CREATE MATERIALIZED VIEW', 'CREATE FOREIGN TABLE') EXECUTE FUNCTION slipstream.assign_script_type_oids();
+		ALTER EVENT TRIGGER slipstream_type_oids ENABLE ALWAYS`, memberTypes); err != nil {
+		return err
+	}
+	if err := run(); err != nil {
+		return err
+	}
+	return r.exec(ctx, "DROP EVENT TRIGGER slipstream_type_oids; SELECT slipstream.check_member_type_oids(oid, %s) FROM pg_extension WHERE extname = %s",
+		memberTypes, sqltext.QuoteLiteral(extension.Name))
+}
+
+const typeOIDsTimeout = 10 * time.Second
+
+// completeTypeOIDs adds the OIDs that an earlier release has left out of a seed's entries. They are fixed, so the primary's present catalog has them,
+// unless the object has been dropped since. If the primary does not answer, the seed continues without them.
+func completeTypeOIDs(ctx context.Context, entries []description.Entry, options Options) {
+	incomplete := map[description.ObjectKey]description.Fields{}
+	for _, e := range entries {
+		hasRowType := e.Class == description.ClassRelation && string(e.Definition["kind"]) != `"`+description.KindSequence+`"`
+		hasTypes := hasRowType || e.Class == description.ClassType || e.Class == description.ClassExtension
+		if hasTypes && e.Mode == description.ModeSet && e.Definition[typeOIDsField] == nil && e.Definition[memberTypesField] == nil {
+			incomplete[e.Key()] = e.Definition
+		}
+	}
+	if len(incomplete) == 0 || options.ConnectPrimary == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
+	defer cancel()
+	primary, err := options.ConnectPrimary(ctx)
+	if err != nil {
+		return
+	}
+	defer primary.Close(ctx)
+	var key description.ObjectKey
+	var encoded []byte
+	rows, _ := primary.Query(ctx, listTypeOIDsSQL)
+	_, _ = pgx.ForEachRow(rows, []any{&key.Class, &key.OID, &encoded}, func() error {
+		if fields := incomplete[key]; fields != nil {
+			fields[choose(key.Class == description.ClassExtension, memberTypesField, typeOIDsField)] = encoded
+		}
+		return nil
+	})
+}
+
+// listTypeOIDsSQL calls none of the functions of set-up, which can be those of an earlier release.
+var listTypeOIDsSQL = script.Expand(`
+SELECT CASE typrelid WHEN 0 THEN 'type' ELSE 'relation' END, coalesce(nullif(typrelid, 0), oid), convert_to(to_jsonb(/* type oids */::bigint[])::text, getdatabaseencoding())
+FROM pg_catalog.pg_type t WHERE oid >= 16384 AND typtype IN ('c', 'd', 'e', 'r')
+UNION ALL SELECT 'extension', extension_oid, convert_to(/* member types */::text, getdatabaseencoding()) FROM (SELECT oid FROM pg_catalog.pg_extension) e(extension_oid)`)
