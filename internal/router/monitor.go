@@ -193,6 +193,7 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 		h.IsServing, h.isAnswering, h.reason, h.knownAt = status.Reason == "", true, status.Reason, now
 		h.Previous, h.Point, h.RoundTrip, h.Load = h.Point, status.Point, roundTrip, h.Load+weight*(load-h.Load)
 		h.HeartbeatSilence = status.HeartbeatSilence
+		h.TypeOIDs = routing.TypeOIDs{IsPrimary: status.HasPrimaryTypeOIDs, Replica: r.id, SeedID: status.SeedID}
 		if h.Staleness, h.DefaultMaxStaleness = routing.UnknownStaleness, status.DefaultMaxStaleness; status.Staleness != nil {
 			h.Staleness = *status.Staleness
 		}

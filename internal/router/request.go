@@ -25,6 +25,10 @@ func (f *fault) Error() string { return fmt.Sprintf("%s: %v", f.kind, f.cause) }
 
 func (f *fault) isRefusal() bool { return f.kind <= routing.FaultMissing }
 
+var errOtherTypeOIDs = &pgwire.Error{Code: pgerrcode.AdminShutdown,
+	Message: "terminating connection because the session has read OIDs of types, which differ on the remaining replicas",
+	Hint:    "Connect again. 'slipstream status' shows the replicas that need a seed to get the primary's OIDs."}
+
 // serveRequest gets the span's last request answered. It returns an error if the session has to end.
 func (s *session) serveRequest() error {
 	// refusal is the error that the client would have received without a retry.
@@ -119,6 +123,11 @@ func (s *session) prepareConnection() (needsAttach bool, err error) {
 		return false, &fault{kind: routing.FaultUnavailable, cause: err}
 	}
 	c, span := s.connection, s.span
+	if state := s.server.fleet.view.Load().states.Find(c.replica.id); state == nil {
+		return false, &fault{kind: routing.FaultExpired, cause: errReplicaUnusable}
+	} else if !s.routing.AdmitTypes(state) {
+		return false, errOtherTypeOIDs
+	}
 	span.responses.restart()
 	span.unnamed.restart(s.unnamedStatement)
 	span.isSkipping = false

@@ -34,7 +34,7 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 		namedTest{"statement types", testStatementKeepsItsTypes}, namedTest{"statement settings", testStatementKeepsItsSettings},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
 		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
-		namedTest{"cached types", testKnownCachedTypes}, namedTest{"full pool", testFullPool})
+		namedTest{"cached types", testCachedTypes}, namedTest{"local types", testLocalTypesEndSession}, namedTest{"full pool", testFullPool})
 }
 
 func testSettingsFollow(t *testing.T, f *fleet) {

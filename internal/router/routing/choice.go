@@ -25,6 +25,8 @@ const (
 	// rankBehind is fresh enough, but may have to catch up with what the session has read.
 	rankBehind
 	rankStale
+	// rankOtherTypes ends the session: see AdmitTypes.
+	rankOtherTypes
 	rankUnusable
 )
 
@@ -36,6 +38,8 @@ func (s *Session) getRank(fleet Fleet, r *Replica) rank {
 	switch {
 	case !r.IsServing:
 		return rankUnusable
+	case !s.keepsTypes(r):
+		return rankOtherTypes
 	case r.Staleness > maxStaleness-stalenessMargin && fleet.isLagging(r):
 		return rankStale
 	case r.ID == s.seenOn || hasReached(r.Point, s.Seen):
@@ -97,7 +101,7 @@ func (s *Session) Choose(fleet Fleet, now time.Time, getRandom func() float64) R
 	getCost := func(r *Replica) float64 { return fleet.getDistance(r) + r.Load }
 	best, _ = s.findBest(fleet, getCost)
 	saving := getCost(current) - getCost(best)
-	if !s.hasReadTypes && bestRank == rankFit && saving > minImbalance*getCost(current) && getRandom()*2*getCost(current) < saving {
+	if bestRank == rankFit && saving > minImbalance*getCost(current) && getRandom()*2*getCost(current) < saving {
 		s.Replica = best.ID
 	}
 	return s.Replica

@@ -33,6 +33,7 @@ type Replica struct {
 	Staleness, DefaultMaxStaleness time.Duration
 	RoundTrip, HeartbeatSilence    time.Duration
 	SeededAt                       time.Time
+	TypeOIDs                       TypeOIDs
 	// Load is the recent mean of ActiveCount, the router's transactions that run there. SessionCount counts idle sessions too.
 	Load                      float64
 	ActiveCount, SessionCount int

@@ -83,8 +83,9 @@ type Session struct {
 
 	maxStaleness time.Duration
 	balanceAt    time.Time
-	// hasReadTypes is set if the client may have cached its replica's OIDs of types. It then moves only after a fault.
+	// hasReadTypes is set if the client may have cached OIDs of types. typeOIDs are those of the replica of its latest attempt.
 	hasReadTypes bool
+	typeOIDs     TypeOIDs
 	// isPinned is that of the report at the start of the span.
 	isPinned bool
 	// status is that of the last ReadyForQuery that the client has received.
@@ -264,7 +265,7 @@ func (s *Session) hasBetterReplica(fault Fault, fleet Fleet) bool {
 	current := fleet.Find(s.Replica)
 	isCurrentDown := current == nil || !current.IsServing
 	return slices.ContainsFunc(fleet, func(r Replica) bool {
-		if r.ID == s.Replica || !r.IsServing || slices.Contains(s.request.tried, r.ID) {
+		if r.ID == s.Replica || !r.IsServing || slices.Contains(s.request.tried, r.ID) || !isCurrentDown && !s.keepsTypes(&r) {
 			return false
 		}
 		isFresher := isCurrentDown || r.Staleness < current.Staleness-stalenessMargin
