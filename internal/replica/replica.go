@@ -160,8 +160,8 @@ func Run(ctx context.Context, config Config) error {
 	n.followServerSettings()
 	n.config.Schema.GetSource = n.relaySource.get
 	n.config.Schema.FatalScripts = &schema.FatalScripts{}
-	n.config.Schema.ConnectPrimary = func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
-	n.config.Schema.RowComparer = schema.NewRowComparer(n.config.Schema.ConnectPrimary)
+	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
+	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary, n.logger)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
 	})

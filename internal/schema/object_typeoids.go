@@ -3,13 +3,11 @@ package schema
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
-	"slipstream/internal/schema/script"
 	"slipstream/internal/sqltext"
 )
 
@@ -35,9 +33,14 @@ func DescribeLocalTypes(ctx context.Context, store *pgx.Conn) (string, error) {
 	return pgclient.QueryValue[string](ctx, store, "SELECT coalesce(slipstream.describe_local_types(), '')")
 }
 
-// assignTypeOIDs follows the creation of o in the store. It does nothing unless o is a type or has a row type.
+// hasType reports whether o is a type or has a row type.
+func (o *object) hasType() bool {
+	return o.Class == description.ClassType || o.Class == description.ClassRelation && o.Kind != description.KindSequence
+}
+
+// assignTypeOIDs follows the creation of o in the store.
 func (r *reconciler) assignTypeOIDs(ctx context.Context, o *object) error {
-	if o.Class != description.ClassType && (o.Class != description.ClassRelation || o.Kind == description.KindSequence) {
+	if !o.hasType() {
 		return nil
 	}
 	var expectedOIDs []uint32
@@ -71,43 +74,3 @@ func (r *reconciler) runWithMemberTypeOIDs(ctx context.Context, extension *objec
 	return r.exec(ctx, "DROP EVENT TRIGGER slipstream_type_oids; SELECT slipstream.check_member_type_oids(oid, %s) FROM pg_extension WHERE extname = %s",
 		memberTypes, sqltext.QuoteLiteral(extension.Name))
 }
-
-const typeOIDsTimeout = 10 * time.Second
-
-// completeTypeOIDs adds the OIDs that an earlier release has left out of a seed's entries. They are fixed, so the primary's present catalog has them,
-// unless the object has been dropped since. If the primary does not answer, the seed continues without them.
-func completeTypeOIDs(ctx context.Context, entries []description.Entry, options Options) {
-	incomplete := map[description.ObjectKey]description.Fields{}
-	for _, e := range entries {
-		hasRowType := e.Class == description.ClassRelation && string(e.Definition["kind"]) != `"`+description.KindSequence+`"`
-		hasTypes := hasRowType || e.Class == description.ClassType || e.Class == description.ClassExtension
-		if hasTypes && e.Mode == description.ModeSet && e.Definition[typeOIDsField] == nil && e.Definition[memberTypesField] == nil {
-			incomplete[e.Key()] = e.Definition
-		}
-	}
-	if len(incomplete) == 0 || options.ConnectPrimary == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
-	defer cancel()
-	primary, err := options.ConnectPrimary(ctx)
-	if err != nil {
-		return
-	}
-	defer primary.Close(ctx)
-	var key description.ObjectKey
-	var encoded []byte
-	rows, _ := primary.Query(ctx, listTypeOIDsSQL)
-	_, _ = pgx.ForEachRow(rows, []any{&key.Class, &key.OID, &encoded}, func() error {
-		if fields := incomplete[key]; fields != nil {
-			fields[choose(key.Class == description.ClassExtension, memberTypesField, typeOIDsField)] = encoded
-		}
-		return nil
-	})
-}
-
-// listTypeOIDsSQL calls none of the functions of set-up, which can be those of an earlier release.
-var listTypeOIDsSQL = script.Expand(`
-SELECT CASE typrelid WHEN 0 THEN 'type' ELSE 'relation' END, coalesce(nullif(typrelid, 0), oid), convert_to(to_jsonb(/* type oids */::bigint[])::text, getdatabaseencoding())
-FROM pg_catalog.pg_type t WHERE oid >= 16384 AND typtype IN ('c', 'd', 'e', 'r')
-UNION ALL SELECT 'extension', extension_oid, convert_to(/* member types */::text, getdatabaseencoding()) FROM (SELECT oid FROM pg_catalog.pg_extension) e(extension_oid)`)

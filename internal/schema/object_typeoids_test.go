@@ -1,7 +1,11 @@
 package schema
 
 import (
+	"context"
+	"log/slog"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
 )
@@ -85,4 +89,37 @@ func TestTypesHavePrimaryOIDs(t *testing.T) {
 	if count := pgtest.QueryValue[int](t, p.store, "SELECT count(*) FROM pg_event_trigger"); count != 0 {
 		t.Errorf("the store has %d event triggers, expected 0", count)
 	}
+}
+
+func newTestTypeOIDReader(dsn string) *TypeOIDReader {
+	return NewTypeOIDReader(func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, dsn) }, slog.New(slog.DiscardHandler))
+}
+
+func TestSeedCompletesTypeOIDsOfEarlierPeer(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "")
+	p.primaryServer.RequireExtensions(t, "hstore", "citext", "ltree", "isn", "lo", "earthdistance", "tablefunc", "pg_buffercache")
+	p.exec(extensionsWithTypesSQL + everyKindOfTypeSQL)
+	p.seed(p.primary)
+	pgtest.Exec(t, p.store, "UPDATE slipstream.object SET definition = definition - '{"+typeOIDsField+","+memberTypesField+"}'::text[]")
+
+	p.options.TypeOIDReader = newTestTypeOIDReader(p.primaryServer.DSN("no_such_database"))
+	p.seed(p.reader)
+	p.checkLocalTypes("type public.hstore could not get it")
+	p.checkSameResult("SELECT whole::text FROM whole")
+
+	p.options.TypeOIDReader = newTestTypeOIDReader(p.primaryServer.DSN(pgtest.Database))
+	p.seed(p.reader)
+	p.checkEveryKindOfType()
+}
+
+func TestTypeInUseKeepsStoreOIDs(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "")
+	p.run(`CREATE TABLE keyed (id int) PARTITION BY LIST ((keyed)); CREATE TABLE first PARTITION OF keyed FOR VALUES IN ('(1)');
+		ALTER TABLE first ADD PRIMARY KEY (id); INSERT INTO keyed VALUES (1)`)
+	p.checkLocalTypes("type public.keyed could not get it")
+	p.checkSameResult("SELECT keyed::text FROM keyed WHERE keyed = '(1)'::keyed")
+	p.run("DROP TABLE keyed")
+	p.checkTypeOIDs()
 }

@@ -1,10 +1,6 @@
 package schema
 
 import (
-	"context"
-
-	"github.com/jackc/pgx/v5"
-
 	"slipstream/internal/change"
 	"slipstream/internal/schema/tablestate"
 )
@@ -31,8 +27,8 @@ type Options struct {
 	FatalScripts *FatalScripts
 	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
 	RowComparer *RowComparer
-	// ConnectPrimary, unless it is nil, lets a seed read the OIDs of types that the descriptions of an earlier release lack.
-	ConnectPrimary func(context.Context) (*pgx.Conn, error)
+	// TypeOIDReader, unless it is nil, supplies the OIDs of types that the descriptions of an earlier release lack.
+	TypeOIDReader *TypeOIDReader
 }
 
 // SeedPlan is the work that remains after CreateObjects.

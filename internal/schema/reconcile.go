@@ -161,7 +161,7 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
-		r.recordIndexedFunctions, r.reconcileRoles,
+		r.completeTypeOIDs, r.recordIndexedFunctions, r.reconcileRoles,
 		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,
 		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges,

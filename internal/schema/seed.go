@@ -31,7 +31,6 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err != nil {
 		return SeedPlan{}, fmt.Errorf("describe the source's objects: %w", err)
 	}
-	completeTypeOIDs(ctx, entries, options)
 	if _, err := store.Exec(ctx, seedSettings); err != nil {
 		return SeedPlan{}, err
 	}

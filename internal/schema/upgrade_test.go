@@ -33,7 +33,7 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	p.exec("SELECT pg_drop_replication_slot('test')")
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
 	p.exec("SELECT pg_create_logical_replication_slot('slipstream_older', 'pgoutput')")
-	p.hasOlderSlot = true
+	p.hasOlderSlot, p.options.TypeOIDReader = true, newTestTypeOIDReader(p.primaryServer.DSN(pgtest.Database))
 	p.seed(p.primary)
 	p.pollSQL = "SELECT slipstream.capture_untriggered(); SELECT slipstream.audit_catalogs()"
 

@@ -1,0 +1,96 @@
+package schema
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/script"
+)
+
+// A peer or a relay of release bbbd2b3 or earlier describes no OIDs of types. They are fixed, so the primary's present catalog has
+// them, unless the object has been dropped since. If the primary does not answer, the types keep the store's own OIDs.
+
+const (
+	typeOIDsTimeout = 5 * time.Second
+	// typeOIDsRetryDelay keeps a primary that does not answer from delaying each schema change.
+	typeOIDsRetryDelay = time.Minute
+)
+
+// TypeOIDReader reads the OIDs of types on the primary.
+type TypeOIDReader struct {
+	connect func(context.Context) (*pgx.Conn, error)
+	logger  *slog.Logger
+
+	mutex   sync.Mutex
+	retryAt time.Time
+}
+
+// NewTypeOIDReader takes the function that connects to the primary.
+func NewTypeOIDReader(connect func(context.Context) (*pgx.Conn, error), logger *slog.Logger) *TypeOIDReader {
+	return &TypeOIDReader{connect: connect, logger: logger}
+}
+
+// typeOIDsRow has the value of typeOIDsField or memberTypesField for one object.
+type typeOIDsRow struct {
+	Class   description.Class
+	OID     uint32
+	Encoded []byte
+}
+
+// listTypeOIDsSQL calls none of the functions of set-up, which can be those of the earlier release.
+var listTypeOIDsSQL = script.Expand(`
+SELECT CASE typrelid WHEN 0 THEN 'type' ELSE 'relation' END, coalesce(nullif(typrelid, 0), oid), convert_to(to_jsonb(/* type oids */::bigint[])::text, getdatabaseencoding())
+FROM pg_catalog.pg_type t WHERE oid = ANY ($1::oid[] || ARRAY(SELECT reltype FROM pg_catalog.pg_class WHERE oid = ANY ($1)))
+UNION ALL SELECT 'extension', extension_oid, convert_to(/* member types */::text, getdatabaseencoding())
+FROM (SELECT oid FROM pg_catalog.pg_extension WHERE oid = ANY ($1)) e(extension_oid)`)
+
+// read returns no rows after a failure.
+func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOIDsRow) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Now().Before(t.retryAt) {
+		return nil
+	}
+	timedCtx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
+	defer cancel()
+	primary, err := t.connect(timedCtx)
+	if err == nil {
+		defer primary.Close(timedCtx)
+		rows, err = pgclient.QueryRows(timedCtx, primary, pgx.RowToStructByPos[typeOIDsRow], listTypeOIDsSQL, oids)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.retryAt = time.Now().Add(typeOIDsRetryDelay)
+		t.logger.Warn("the types that an earlier release has described keep this replica's own OIDs, because the primary could not be read", "error", err)
+	}
+	return rows
+}
+
+// completeTypeOIDs adds the OIDs to the descriptions of the types that are about to be created.
+func (r *reconciler) completeTypeOIDs(ctx context.Context) error {
+	var oids []uint32
+	incomplete := map[description.ObjectKey]*object{}
+	for _, o := range r.changed {
+		hasNewMembers := o.Class == description.ClassExtension && o.received["extensionVersion"] != nil && o.received[memberTypesField] == nil
+		if hasNewMembers || o.hasType() && o.storeOID == 0 && o.fields[typeOIDsField] == nil {
+			oids, incomplete[o.ObjectKey] = append(oids, o.OID), o
+		}
+	}
+	if len(oids) == 0 || r.options.TypeOIDReader == nil {
+		return nil
+	}
+	if canAssign, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.can_assign_type_oids()"); !canAssign {
+		return err
+	}
+	for _, row := range r.options.TypeOIDReader.read(ctx, oids) {
+		if o := incomplete[description.ObjectKey{Class: row.Class, OID: row.OID}]; o != nil {
+			o.fields[choose(o.hasType(), typeOIDsField, memberTypesField)], o.dirty = row.Encoded, true
+		}
+	}
+	return nil
+}
