@@ -11,7 +11,7 @@ import (
 )
 
 // userTypesSQL omits the names of array types, which depend on the order of creation if they collide.
-const userTypesSQL = `SELECT concat_ws(' ', oid, oid::regtype, typtype, typarray, typelem) FROM pg_type
+const userTypesSQL = `SELECT concat_ws(' ', oid, CASE WHEN typarray <> 0 THEN typname END, typtype, typarray, typelem) FROM pg_type
 	WHERE oid >= 16384 AND typnamespace::regnamespace::text !~ '^(slipstream$|pg_temp_|pg_slipstream$)'`
 
 // checkTypeOIDs compares the OIDs of all types.

@@ -21,7 +21,7 @@ const refusalSQLState = "55000"
 // recursivePolicySQLState reaches a member of a superuser that owns the table, for which a replica still expands the policies: see docs/access.md.
 const recursivePolicySQLState = "42P17"
 
-// answer is the result of a query's last statement: its column names and its sorted rows, or an error.
+// answer is the result of a query's last statement: its columns' names and types and its sorted rows, or an error.
 type answer struct {
 	lines []string
 	err   error
@@ -61,7 +61,7 @@ func newAnswer(result *pgconn.Result) answer {
 	}
 	lines := []string{""}
 	for _, field := range result.FieldDescriptions {
-		lines[0] += field.Name + "|"
+		lines[0] += fmt.Sprintf("%s %d|", field.Name, field.DataTypeOID)
 	}
 	for _, row := range result.Rows {
 		var line string

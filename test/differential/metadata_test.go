@@ -40,6 +40,7 @@ var metadataQueries = []string{
 	`SELECT c.oid::regclass, attname, attidentity, obj_description(c.oid, 'pg_class'), col_description(c.oid, attnum)
 		FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 		WHERE relkind IN ('r', 'p', 'v', 'm') AND relnamespace IN ` + userSchemasSQL,
+	"SELECT oid, oid::regtype, typtype, typarray, typelem, typbasetype FROM pg_type WHERE typnamespace IN " + userSchemasSQL,
 }
 
 // uniqueIndexesSQL needs every index to be built.

@@ -136,6 +136,7 @@ func TestExtensionMembersFollowThePrimary(t *testing.T) {
 			}
 			queries := []string{"TABLE tariff", "TABLE note", "SELECT sample.get_definer()", "SELECT sample.get_version()",
 				"SELECT enum_range(NULL::sample.mood)", "SELECT '(1,2)'::sample.pair::text", "TABLE pg_policies",
+				"SELECT oid, typname, typarray FROM pg_type WHERE typnamespace::regnamespace::text = 'sample'",
 				`SELECT relname, relowner::regrole FROM pg_class WHERE relnamespace::regnamespace::text = 'sample' AND relname !~ '^slipstream_row_'`}
 			for name := range strings.FieldsSeq("parent child audit job jobs totals event widened widened_ids renamed released added") {
 				queries = append(queries, "TABLE sample."+name)

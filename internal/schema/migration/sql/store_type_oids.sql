@@ -45,13 +45,22 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.renumber_type(t pg_type, old_oids oid[], new_oids oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     new_oid oid := slipstream.map_oid(t.oid, old_oids, new_oids);
+    function_oids oid[];
     relation_kind "char";
 BEGIN
     UPDATE pg_type SET oid = slipstream.map_oid(oid, old_oids, new_oids), typarray = slipstream.map_oid(typarray, old_oids, new_oids),
         typelem = slipstream.map_oid(typelem, old_oids, new_oids) WHERE oid = ANY (old_oids || ARRAY[t.oid, t.typarray]);
-    UPDATE pg_depend SET objid = CASE classid WHEN 'pg_type'::regclass THEN slipstream.map_oid(objid, old_oids, new_oids) ELSE objid END,
-        refobjid = CASE refclassid WHEN 'pg_type'::regclass THEN slipstream.map_oid(refobjid, old_oids, new_oids) ELSE refobjid END
-    WHERE classid = 'pg_type'::regclass AND objid = ANY (old_oids) OR refclassid = 'pg_type'::regclass AND refobjid = ANY (old_oids);
+    WITH updated AS (
+        UPDATE pg_depend SET objid = CASE classid WHEN 'pg_type'::regclass THEN slipstream.map_oid(objid, old_oids, new_oids) ELSE objid END,
+            refobjid = CASE refclassid WHEN 'pg_type'::regclass THEN slipstream.map_oid(refobjid, old_oids, new_oids) ELSE refobjid END
+        WHERE classid = 'pg_type'::regclass AND objid = ANY (old_oids) OR refclassid = 'pg_type'::regclass AND refobjid = ANY (old_oids) RETURNING classid, objid)
+    SELECT array_agg(objid) INTO function_oids FROM updated WHERE classid = 'pg_proc'::regclass;
+    IF function_oids IS NOT NULL THEN
+        UPDATE pg_proc SET prorettype = slipstream.map_oid(prorettype, old_oids, new_oids), provariadic = slipstream.map_oid(provariadic, old_oids, new_oids),
+            proargtypes = array_to_string(ARRAY(SELECT slipstream.map_oid(a, old_oids, new_oids) FROM unnest(proargtypes::oid[]) a), ' ')::oidvector,
+            proallargtypes = nullif(ARRAY(SELECT slipstream.map_oid(a, old_oids, new_oids) FROM unnest(proallargtypes) a), '{}')
+        WHERE oid = ANY (function_oids);
+    END IF;
     UPDATE pg_class SET reltype = new_oid WHERE oid = t.typrelid RETURNING relkind INTO relation_kind;
     IF relation_kind <> 'c' THEN
         RETURN;
@@ -63,13 +72,9 @@ BEGIN
     CASE t.typtype
     WHEN 'e' THEN UPDATE pg_enum SET enumtypid = new_oid WHERE enumtypid = t.oid;
     WHEN 'd' THEN UPDATE pg_constraint SET contypid = new_oid WHERE contypid = t.oid;
-    WHEN 'r', 'p' THEN
+    WHEN 'r' THEN
         UPDATE pg_range SET rngtypid = new_oid, rngmultitypid = slipstream.map_oid(rngmultitypid, old_oids, new_oids) WHERE rngtypid = t.oid;
         UPDATE pg_cast SET castsource = new_oid, casttarget = slipstream.map_oid(casttarget, old_oids, new_oids) WHERE castsource = t.oid;
-        UPDATE pg_proc SET prorettype = slipstream.map_oid(prorettype, old_oids, new_oids), provariadic = slipstream.map_oid(provariadic, old_oids, new_oids),
-            proargtypes = array_to_string(ARRAY(SELECT slipstream.map_oid(a, old_oids, new_oids) FROM unnest(proargtypes::oid[]) a), ' ')::oidvector,
-            proallargtypes = nullif(ARRAY(SELECT slipstream.map_oid(a, old_oids, new_oids) FROM unnest(proallargtypes) a), '{}')
-        WHERE oid = ANY (ARRAY(SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_type'::regclass AND refobjid = ANY (new_oids)));
     ELSE
     END CASE;
 END $$;
@@ -102,9 +107,12 @@ BEGIN
     RETURN slipstream.map_oid(type_oid, old_oids, new_oids);
 END $$;
 
--- Frees the primary's OIDs of a script's row type, if it is unused, for the relation that replaces it.
+-- Frees the OIDs of the row type of a quarantined relation for the relation that replaces it, unless a value can have them.
+-- The functions that use it are denied, and the views that read the relation are replaced or quarantined.
 CREATE OR REPLACE FUNCTION slipstream.release_type_oids(type_oid oid) RETURNS void LANGUAGE sql AS $$
-    SELECT slipstream.assign_type_oids(type_oid, ARRAY(SELECT pg_nextoid('pg_type', 'oid', 'pg_type_oid_index') FROM generate_series(1, 2)))
+    SELECT slipstream.renumber_type(t, ARRAY[oid, typarray], ARRAY(SELECT pg_nextoid('pg_type', 'oid', 'pg_type_oid_index') FROM generate_series(1, 2)))
+    FROM pg_type t WHERE oid = type_oid AND slipstream.can_assign_type_oids() AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid IN (t.oid, typarray) AND deptype = 'n' AND classid <> 'pg_proc'::regclass)
 $$;
 
 -- Fires after each command of an extension's script, before the next one can use the type that it has created.
