@@ -134,6 +134,13 @@ func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample
 		c.ExecPrimary(t, formatSampleWrites(fmt.Sprintf("sample_%d_1", index), sample, 30))
 	}
 	compareSampleTables(t, c, samples)
+	const typeOIDsSQL = "SELECT array_agg((oid, typarray) ORDER BY oid)::text FROM pg_type WHERE typnamespace = 'public'::regnamespace"
+	for index := range c.Replicas {
+		actual, expected := pgtest.QueryValue[string](t, c.ConnectStore(t, index), typeOIDsSQL), pgtest.QueryValue[string](t, c.ConnectPrimary(t), typeOIDsSQL)
+		if reason := c.GetReplicaStatus(t, index).LocalTypesReason; actual != expected || reason != "" {
+			t.Errorf("replica %d has the OIDs of types %s and the reason %q, expected %s", index, actual, reason, expected)
+		}
+	}
 }
 
 // compareSampleTables also compares the hiddenParts.
