@@ -8,7 +8,7 @@ linters:
     depguard:
       rules:
         schema:
-          files: ["$all", "!**/internal/store/*.go", "!**/internal/store/vacuum/*.go", "!**/internal/seed/*.go", "!**/internal/replica/*.go", "!**/internal/replica/tablesync/*.go", "!$test"]
+          files: ["$all", "!**/internal/store/*.go", "!**/internal/store/vacuum/*.go", "!**/internal/seed/*.go", "!**/internal/replica/*.go", "!**/internal/replica/tablesync/*.go", "!**/internal/relay/server/preflight.go", "!$test"]
           deny:
             - {pkg: "slipstream/internal/schema$", desc: "only store, store/vacuum, seed and replica run the reconciler"}
         description:

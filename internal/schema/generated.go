@@ -25,15 +25,17 @@ const storedExpressionsSQL = "pg_attrdef JOIN pg_attribute ON attrelid = adrelid
 const generationDependencySQL = `coalesce('the setting ' || slipstream.find_setting_dependency(adbin::text) || ' of the session that writes it',
 	slipstream.find_input_dependency(adbin::text, false))`
 
+// generationRefusalSQL returns the reason that generationDependencySQL gives for table $1, or "".
+const generationRefusalSQL = `SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
+	FROM ` + storedExpressionsSQL + ", " + generationDependencySQL + " dependency WHERE adrelid = $1 AND dependency IS NOT NULL"
+
 // findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or else "" and its RowCheck or nil.
 func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, *tablestate.RowCheck, error) {
 	keyCheck, err := r.compareKeyLibraries(ctx, table)
 	if err != nil || !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
 		return "", keyCheck, err
 	}
-	refusal, err := pgclient.QueryValue[string](ctx, r.conn, `
-		SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
-		FROM `+storedExpressionsSQL+", "+generationDependencySQL+" dependency WHERE adrelid = $1 AND dependency IS NOT NULL", table.storeOID)
+	refusal, err := pgclient.QueryValue[string](ctx, r.conn, generationRefusalSQL, table.storeOID)
 	if refusal != "" || err != nil || !table.isLeaf() {
 		return refusal, keyCheck, err
 	}

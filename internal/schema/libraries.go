@@ -84,8 +84,11 @@ func (r *reconciler) findDifference(ctx context.Context, use libraryUse) (string
 			return differences[name], nil
 		}
 	}
-	return choose(len(use.listZones()) > 0, zoneRules, ""), err
+	return use.findZoneDifference(), err
 }
+
+// findZoneDifference is findDifference for a store that has the primary's versions.
+func (u libraryUse) findZoneDifference() string { return choose(len(u.listZones()) > 0, zoneRules, "") }
 
 // generatedColumn is a stored generated column of the store.
 type generatedColumn struct {
@@ -125,16 +128,11 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object) (refus
 	var confirmed []generatedColumn
 	for _, column := range columns {
 		difference, err := r.findDifference(ctx, column.libraryUse)
-		prefix := "its generated column " + sqltext.QuoteIdentifier(column.Name) + " depends on "
-		switch abbreviation := column.findConstantAbbreviation(); {
+		switch refusal := column.findRefusal(difference); {
 		case err != nil:
 			return "", nil, err
-		case abbreviation != "":
-			return fmt.Sprintf("%sthe time zone abbreviation %q, which the writer's TimeZone or timezone_abbreviations can redefine; "+
-				"use the zone's full name", prefix, abbreviation), nil, nil
-		case difference != "" && !column.canBeConfirmed():
-			return prefix + difference + "; the primary confirms only expressions of built-in functions and types; " +
-				"change the expression or install the primary's version, and then run slipstream resync", nil, nil
+		case refusal != "":
+			return refusal, nil, nil
 		case difference != "":
 			check.Difference, confirmed = cmp.Or(check.Difference, difference), append(confirmed, column)
 		}
@@ -146,6 +144,19 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object) (refus
 		return "", nil, nil
 	}
 	return "", &check, nil
+}
+
+// findRefusal takes the column's result of findDifference, and returns why the store cannot compute its values, or "".
+func (c generatedColumn) findRefusal(difference string) string {
+	prefix := "its generated column " + sqltext.QuoteIdentifier(c.Name) + " depends on "
+	if abbreviation := c.findConstantAbbreviation(); abbreviation != "" {
+		return fmt.Sprintf("%sthe time zone abbreviation %q, which the writer's TimeZone or timezone_abbreviations can redefine; "+
+			"use the zone's full name", prefix, abbreviation)
+	} else if difference != "" && !c.canBeConfirmed() {
+		return prefix + difference + "; the primary confirms only expressions of built-in functions and types; " +
+			"change the expression or install the primary's version, and then run slipstream resync"
+	}
+	return ""
 }
 
 func isPostGISLibrary(name string) bool { return strings.HasPrefix(name, "extension postgis") }

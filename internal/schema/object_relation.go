@@ -22,8 +22,8 @@ func (o *object) isLeaf() bool {
 
 const errHashedEnum = pgclient.UnsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
 
-// hashesNestedEnumSQL tests whether the hash partition key of table $1 can have an array, a row or a range that contains an enum.
-const hashesNestedEnumSQL = `
+// hashesEnumSQL tests whether the hash partition key of table $1 can have an enum, or an array, a row or a range that contains one.
+const hashesEnumSQL = `
 SELECT EXISTS (SELECT FROM pg_partitioned_table, unnest(partattrs::int2[], partclass::oid[]) part(number, class_oid), slipstream.expand_types(ARRAY(
 		SELECT atttypid FROM pg_attribute WHERE attrelid = partrelid AND attnum = number
 		UNION SELECT unnest(slipstream.list_tree_types(partexprs::text)) WHERE number = 0)) contained
@@ -147,7 +147,7 @@ func (r *reconciler) checkPartitionKey(ctx context.Context, table *object) error
 	if hasKey, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)", table.storeOID); !hasKey {
 		return err
 	}
-	if hashesEnum, err := pgclient.QueryValue[bool](ctx, r.conn, hashesNestedEnumSQL, table.storeOID); err != nil || hashesEnum {
+	if hashesEnum, err := pgclient.QueryValue[bool](ctx, r.conn, hashesEnumSQL, table.storeOID); err != nil || hashesEnum {
 		return cmp.Or[error](err, errHashedEnum)
 	}
 	return pgclient.PrefixFailure("its partition key: ", r.checkObjectBindings(ctx, table))

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/lab/checksum"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary/setup"
+	"slipstream/internal/relay/server"
+	"slipstream/internal/testsupport"
 )
 
 var (
@@ -79,6 +83,7 @@ func TestRegressionScripts(t *testing.T) {
 		}
 	}
 	checkCommand(t, c, true, "tables are equal", "verify")
+	comparePreflight(t, c)
 	t.Logf("status lists %d refused tables at the end", len(c.GetReplicaStatus(t, 0).UnavailableTables))
 	counts := map[string]int{}
 	for _, outcome := range outcomes {
@@ -91,6 +96,22 @@ func TestRegressionScripts(t *testing.T) {
 		matchedCount, refusedCount := counts[kind+outcomeMatched], counts[kind+outcomeRefused]
 		if kind == "table" && matchedCount == 0 || 100*matchedCount < minimumMatchedPercent*(matchedCount+refusedCount) {
 			t.Errorf("%d %ss match and %d are refused, expected at least %d%% to match", matchedCount, kind, refusedCount, minimumMatchedPercent)
+		}
+	}
+}
+
+// comparePreflight fails unless preflight lists exactly the tables that the replica refuses.
+func comparePreflight(t *testing.T, c *clustertest.Cluster) {
+	report, err := server.Preflight(t.Context(), server.Config{PrimaryDSN: c.PrimaryDSN, Source: *regressSource})
+	testsupport.RequireNoError(t, cmp.Or(err, report.Err()))
+	primary, replica := c.ConnectPrimary(t), c.ConnectReplicaWithLongWait(t, 0)
+	pgtest.Exec(t, primary, "SET search_path = pg_catalog")
+	for _, name := range pgtest.QueryValue[[]string](t, primary, `SELECT ARRAY(SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384
+		AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't' AND relnamespace <> 'slipstream'::regnamespace)`) {
+		_, err := replica.Exec(t.Context(), "SELECT count(*) FROM "+name)
+		isListed := slices.ContainsFunc(report.RefusedTables, func(table setup.RefusedTable) bool { return table.Name == name })
+		if isListed != (pgtest.GetSQLState(err) == "55000") {
+			t.Errorf("table %s: preflight lists it: %t; reading it gives the error %v", name, isListed, err)
 		}
 	}
 }

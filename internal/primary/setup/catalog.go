@@ -102,6 +102,17 @@ var catalogChecks = []struct {
 		    VALUES (datcollate::text), (datctype::text),
 		           (CASE j ->> 'datlocprovider' WHEN 'i' THEN coalesce(j ->> 'datlocale', j ->> 'daticulocale') END)) l(name)
 		WHERE datname = current_database() AND name NOT IN ('C', 'POSIX', 'C.UTF-8', 'C.utf8') GROUP BY name`},
+	// Dropping a table takes 3 locks, or about 10 with a serial key and a TOAST table.
+	{SeverityWarning, `
+		SELECT format('dropping a published table takes one more lock, so a transaction that drops most of the %s tables can exhaust the lock table',
+		           table_count),
+		       format('If your migrations do that: ALTER SYSTEM SET max_locks_per_transaction = %s; then restart the primary.', ceil(lock_count * 4 / 3.0))
+		FROM (SELECT count(*), current_setting('max_locks_per_transaction')::int ` + userTablesSQL + `) t(table_count, lock_count)
+		WHERE 10 * table_count >= lock_count * current_setting('max_connections')::bigint`},
+	{SeverityWarning, `
+		SELECT 'create_hypertable fails on a table that Slipstream has published, as it does each one with rows',
+		       'Run ALTER TABLE ... REPLICA IDENTITY NOTHING before it, in the same transaction.'
+		FROM pg_extension WHERE extname = 'timescaledb'`},
 	{SeverityWarning, `
 		SELECT 'the database has large objects, which are not replicated', 'Read them from the primary, or store the data in bytea columns.'
 		WHERE EXISTS (SELECT FROM pg_largeobject_metadata)`},

@@ -125,3 +125,20 @@ func TestPreflightListsTablesThatAreBeingDropped(t *testing.T) {
 		t.Errorf("checkTables returned %v and %+v, expected one altered table", err, report)
 	}
 }
+
+func TestPreflightNamesTheStatementsThatCanFail(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"fsync": "on", "autovacuum": "off", "max_connections": "20", "max_locks_per_transaction": "30"})
+	conn := server.Open(t)
+	pgtest.Exec(t, conn, `CREATE TABLE document (head text, body text); CREATE TABLE single (id int, body text);
+		CREATE TABLE keyed (id int PRIMARY KEY, head text, body text); CREATE TABLE small (head text, body text);
+		UPDATE pg_class SET relpages = 1 << 17 WHERE oid IN (SELECT reltoastrelid FROM pg_class WHERE relname IN ('document', 'single', 'keyed'))`)
+	report := runPreflight(t, server.TCPDSN())
+	if assertProblems(t, report, SeverityWarning, "public.document has over 1 GB"); len(report.Problems) != 1 {
+		t.Errorf("the problems are %+v, expected one", report.Problems)
+	}
+	pgtest.Exec(t, conn, `DO $$ BEGIN FOR n IN 1..60 LOOP EXECUTE format('CREATE TABLE item_%s ()', n); END LOOP; END $$`)
+	assertProblems(t, runPreflight(t, server.TCPDSN()), SeverityWarning, "most of the 64 tables", "max_locks_per_transaction = 40")
+	pgtest.Exec(t, conn, "UPDATE pg_extension SET extname = 'timescaledb'")
+	assertProblems(t, runPreflight(t, server.TCPDSN()), SeverityWarning, "create_hypertable fails")
+}

@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -11,27 +12,7 @@ import (
 	"slipstream/internal/schema/capture"
 )
 
-// storeRefusalsSQL lists the tables that the primary publishes and a store refuses, as far as the catalogs show that.
-const storeRefusalsSQL = `
-WITH expression(table_oid, description, catalog, oid) AS (
-    SELECT adrelid, format('its generated column %I', attname), x.catalog, x.oid
-    FROM pg_attribute JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
-        -- Before version 15 the dependencies are the column's.
-        LATERAL (VALUES (d.tableoid, d.oid), ('pg_class'::regclass, attrelid)) x(catalog, oid)
-    WHERE attgenerated <> ''
-    UNION ALL SELECT partrelid, 'its partition key', 'pg_class'::regclass, partrelid FROM pg_partitioned_table)
-SELECT DISTINCT ON (1) * FROM (
-    SELECT table_oid::regclass::text, format('%s calls the user-defined function %s', description, p.oid::regprocedure)
-    FROM expression e JOIN pg_depend d ON d.classid = e.catalog AND d.objid = e.oid
-    JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid
-        WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = d.refobjid) END
-    WHERE p.oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))
-    UNION ALL
-    SELECT partrelid::regclass::text, 'it is partitioned by the hash of an enum' FROM pg_partitioned_table
-    WHERE partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops')) refusal
-ORDER BY 1, 2`
-
-// checkTables lists the tables that replicas will refuse, and those that Slipstream will alter.
+// checkTables lists the tables that cannot be published, and those that Slipstream will alter.
 func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy capture.KeylessPolicy) error {
 	choices, err := capture.ListIdentityChoices(ctx, conn, policy)
 	if err != nil {
@@ -49,6 +30,9 @@ func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy cap
 			}
 		}
 	}
+	if err := checkLargeRows(ctx, conn, report, getsFull); err != nil {
+		return err
+	}
 	views, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[TableChange], `
 		SELECT oid::regclass::text, 'REPLICA IDENTITY FULL', 'it is a materialized view' FROM pg_class
 		WHERE relkind = 'm' AND relreplident = 'd' AND pg_has_role(relowner, 'USAGE') ORDER BY 1`)
@@ -64,20 +48,46 @@ func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy cap
 	for _, table := range slices.DeleteFunc(ineligible, func(table capture.IneligibleTable) bool { return getsFull[table.Name] }) {
 		report.AddRefusedTable(table.Name, table.Reason, suggestFix(table))
 	}
-	refusals, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[RefusedTable], storeRefusalsSQL)
-	for _, table := range refusals {
-		report.AddRefusedTable(table.Name, table.Reason, genericTableFix)
+	return nil
+}
+
+// checkLargeRows warns of those of the tables that can have a row which PostgreSQL cannot log whole. It reads no row, and takes no lock.
+func checkLargeRows(ctx context.Context, conn *pgx.Conn, report *Report, tables map[string]bool) error {
+	names, err := pgclient.QueryRows(ctx, conn, pgx.RowTo[string], `
+		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_class toast ON toast.oid = c.reltoastrelid
+		WHERE toast.relpages * current_setting('block_size')::bigint >= 1 << 30
+		  AND (SELECT count(*) > 1 FROM pg_attribute WHERE attrelid = c.oid AND attstorage <> 'p' AND NOT attisdropped) ORDER BY 1`)
+	for _, name := range names {
+		if tables[name] {
+			report.AddProblem(SeverityWarning,
+				fmt.Sprintf("If it can have one, add a primary key, or: ALTER TABLE %s REPLICA IDENTITY NOTHING;", name),
+				"%s has over 1 GB of out-of-line values, and REPLICA IDENTITY FULL fails the update or delete of a row above 1 GB", name)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	report.ComputedTables, err = pgclient.QueryRows(ctx, conn, pgx.RowTo[string], "SELECT c.oid::regclass::text "+userTablesSQL+`
-		AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped) ORDER BY 1`)
-	report.ComputedTables = slices.DeleteFunc(report.ComputedTables, report.isRefused)
 	return err
 }
 
-const genericTableFix = "Change the table, or read it from the primary."
+// CompleteRefusals follows the last call of AddRefusedTable. It adds the parents of those tables, and sets ComputedTables.
+func (r *Report) CompleteRefusals(ctx context.Context, conn *pgx.Conn) error {
+	links, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[struct{ Ancestor, Name string }], `
+		WITH RECURSIVE link(ancestor, descendant) AS (
+			SELECT inhparent, inhrelid FROM pg_inherits WHERE inhrelid::regclass::text = ANY ($1) AND NOT inhdetachpending
+			UNION SELECT inhparent, descendant FROM link JOIN pg_inherits ON inhrelid = ancestor WHERE NOT inhdetachpending)
+		SELECT ancestor::regclass::text, descendant::regclass::text FROM link ORDER BY 1, 2`, slices.Collect(maps.Keys(r.refusedNames)))
+	if err != nil {
+		return err
+	}
+	for _, link := range links {
+		r.AddRefusedTable(link.Ancestor, "a query of it can scan the refused table "+link.Name, "Remove the cause of that table's refusal.")
+	}
+	r.ComputedTables, err = pgclient.QueryRows(ctx, conn, pgx.RowTo[string], "SELECT c.oid::regclass::text "+userTablesSQL+`
+		AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped) ORDER BY 1`)
+	r.ComputedTables = slices.DeleteFunc(r.ComputedTables, r.isRefused)
+	return err
+}
+
+// GenericTableFix is the fix of a refusal that has no better one.
+const GenericTableFix = "Change the table, or read it from the primary."
 
 // suggestFix returns "" for a table that catalogChecks reports with the others of its owner.
 func suggestFix(table capture.IneligibleTable) string {
@@ -97,5 +107,5 @@ func suggestFix(table capture.IneligibleTable) string {
 	case capture.CauseNoKey, capture.CauseUnusableKey, capture.CauseImplicitCast:
 		return fmt.Sprintf("Use an ordinary primary key as the replica identity, or: ALTER TABLE %s REPLICA IDENTITY FULL;", table.Name)
 	}
-	return genericTableFix
+	return GenericTableFix
 }

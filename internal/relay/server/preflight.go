@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/schema"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/source/wal/typecheck"
 )
@@ -21,7 +22,7 @@ var sourceCapacities = map[string]string{
 		"so jobs of 1 to 5 million rows have delayed replicas by 6 to 38 s",
 }
 
-// Preflight is setup.Preflight with what depends on the source that a new relay with config would choose.
+// Preflight is setup.Preflight with the tables that a store refuses, and with what depends on the source that a new relay with config would choose.
 func Preflight(ctx context.Context, config Config) (setup.Report, error) {
 	report, err := setup.Preflight(ctx, config.PrimaryDSN, cmp.Or(config.KeylessTables, capture.KeylessReplicate))
 	if err != nil || report.Err() != nil { // The fixes can change the choice.
@@ -46,6 +47,17 @@ func Preflight(ctx context.Context, config Config) (setup.Report, error) {
 	defer primary.Close(conn)
 	if err = addSourceRefusals(ctx, conn, &report); err != nil {
 		return report, fmt.Errorf("list the tables that source %s cannot deliver: %w", name, err)
+	}
+	refusals, err := schema.PredictRefusals(ctx, conn)
+	if err != nil && !conn.IsClosed() {
+		report.AddProblem(setup.SeverityWarning, "Run preflight as a role that may create temporary objects.",
+			"the tables' generated columns and partition keys were not checked: %v", err)
+	}
+	for _, table := range refusals {
+		report.AddRefusedTable(table.Name, table.Reason, setup.GenericTableFix)
+	}
+	if err = report.CompleteRefusals(ctx, conn); err != nil {
+		return report, fmt.Errorf("list the parents of refused tables: %w", err)
 	}
 	return report, nil
 }

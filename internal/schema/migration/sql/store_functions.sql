@@ -126,8 +126,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.is_user_defined(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'))
-        AND (catalog <> 'pg_proc'::regclass OR object_oid <> ALL ( -- Row indexes call these.
-            '{slipstream.send_record,slipstream.digest_record}'::regproc[]));
+        AND (catalog <> 'pg_proc'::regclass OR ( -- Row indexes call these.
+            object_oid IN (to_regproc('slipstream.send_record'), to_regproc('slipstream.digest_record'))) IS NOT TRUE);
 END $$;
 
 -- The functions and operators that an object calls and that a role of the primary could define.
