@@ -21,6 +21,8 @@ const fixture = `
 	INSERT INTO item SELECT id, 'item ' || id, id / 4.0 FROM generate_series(1, 1000) id;
 	CREATE TABLE note (client text, number int, PRIMARY KEY (client, number));
 	CREATE VIEW cheap_item AS SELECT * FROM item WHERE price < 1;
+	CREATE TYPE mood AS ENUM ('sad', 'glad');
+	CREATE TYPE review AS (stars int, moods mood[]);
 	CREATE SCHEMA scratch;
 	CREATE UNLOGGED TABLE scratch.unreplicated AS SELECT 1 AS value;
 	GRANT USAGE ON SCHEMA scratch TO app;

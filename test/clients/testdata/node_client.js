@@ -21,6 +21,10 @@ async function main() {
 
   // With a row limit the driver sends Flush and Execute until the portal is exhausted.
   assert.equal((await replica.query({ text: "SELECT id FROM item", rows: 64 })).rows.length, 1000);
+
+  const { oid } = (await primary.query("SELECT 'mood'::regtype::oid")).rows[0];
+  replica.setTypeParser(oid, (label) => ({ label }));
+  assert.deepEqual((await replica.query("SELECT 'glad'::mood")).rows, [{ mood: { label: "glad" } }]);
   await Promise.all([primary.end(), replica.end()]);
   console.log("ok");
 }

@@ -2,6 +2,8 @@ import os
 
 import psycopg
 import psycopg.sql
+from psycopg.types.composite import CompositeInfo, register_composite
+from psycopg.types.enum import EnumInfo, register_enum
 
 primary = psycopg.connect(os.environ["PRIMARY_URL"], autocommit=True)
 replica = psycopg.connect(os.environ["REPLICA_URL"], target_session_attrs="standby")
@@ -41,4 +43,12 @@ with replica.pipeline():
     cursors = [replica.execute("SELECT name FROM item WHERE id = %s", [index]) for index in range(1, 21)]
     replica.commit()
 assert [cursor.fetchone()[0] for cursor in cursors] == [f"item {index}" for index in range(1, 21)]
+
+# The types are registered with the primary's OIDs, which a binary array and a parameter also carry.
+mood = EnumInfo.fetch(primary, "mood")
+register_enum(mood, replica)
+register_composite(CompositeInfo.fetch(primary, "review"), replica)
+for binary in (False, True):
+    [[review]] = replica.execute("SELECT ARRAY[(5, %b)::review]", [[mood.enum.glad]], binary=binary).fetchone()
+    assert (review.stars, review.moods) == (5, [mood.enum.glad]), review
 print("ok")
