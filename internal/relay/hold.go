@@ -30,6 +30,8 @@ type RetentionHold struct {
 	Position change.Position
 	// IsSourceWAL is set if the wire.Reply of every relay on History has it.
 	IsSourceWAL bool
+	// CaptureGapEnd is the latest that a wire.Reply has.
+	CaptureGapEnd change.Position
 
 	retainer *Retainer
 	// advanced is the change.Position of Advance, or zero.
@@ -100,6 +102,7 @@ func (c ClientConfig) ListPeers(ctx context.Context, history change.History) []s
 
 // mergeReply prefers the newest timeline: a relay on an older one has not noticed a failover yet.
 func (h *RetentionHold) mergeReply(reply *wire.Reply) {
+	h.CaptureGapEnd = max(h.CaptureGapEnd, reply.CaptureGapEnd)
 	switch history := reply.Lineage.History; {
 	case h.History == change.History{} || history.Timeline > h.History.Timeline:
 		h.History, h.CompleteFrom, h.Peers = history, reply.CompleteFrom, reply.Peers

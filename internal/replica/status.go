@@ -14,6 +14,7 @@ import (
 var nextActions = map[admin.ReplicaState]string{
 	admin.ReplicaStarting: "wait; if this lasts, read store/postgres.log in the data directory",
 	admin.ReplicaSeeding:  "wait for the seed to finish",
+	admin.ReplicaStale:    "wait; the replica seeds when others have finished, or at once after a restart",
 	admin.ReplicaDiskFull: "free space in the data directory's file system; the replica then resumes by itself",
 	admin.ReplicaFailed:   "remove the cause; the replica retries by itself",
 }

@@ -51,6 +51,8 @@ type supervisor struct {
 	*node
 	// seedCause is set while the store has to be seeded.
 	seedCause error
+	// awaitsSeedTurn is set while the store's last snapshot is still served although seedCause is set.
+	awaitsSeedTurn bool
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
 	hold *relay.RetentionHold
 	// handover has the open transactions whose prepared work the next run of apply continues.
@@ -116,7 +118,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 		return err
 	}
 	if s.seedCause != nil {
-		if err := s.seedStore(ctx); err != nil {
+		if err := s.seedInTurn(ctx); err != nil {
 			return fmt.Errorf("seed: %w", err)
 		}
 		s.seedCause = nil
@@ -184,11 +186,13 @@ func (s *supervisor) keepStore(err error) {
 	s.setPhase(admin.ReplicaFailed, err.Error())
 }
 
-// requireSeed withdraws the store, also from a later process.
+// requireSeed withdraws the store from a later process, and from this one unless its last snapshot is still right.
 func (s *supervisor) requireSeed(cause error) {
 	s.logger.Warn("the replica has to seed", "reason", cause)
-	s.seedCause = cause
-	s.withdraw(admin.ReplicaSeeding, cause.Error())
+	s.seedCause, s.awaitsSeedTurn = cause, s.isSnapshotIntact(cause)
+	if !s.awaitsSeedTurn {
+		s.withdraw(admin.ReplicaSeeding, cause.Error())
+	}
 	_ = s.discardSeed() // seedStore repeats it.
 }
 

@@ -49,7 +49,7 @@ func (r *reconciler) getRoleName(ctx context.Context, oid uint32) (string, error
 	}
 	role, err := r.find(ctx, description.ObjectKey{Class: description.ClassRole, OID: oid})
 	if role == nil {
-		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", description.ErrReseed, oid))
+		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", description.ErrDiverged, oid))
 	}
 	return sqltext.QuoteIdentifier(getStoreRoleName(oid, &role.Definition)), nil
 }

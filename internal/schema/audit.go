@@ -34,7 +34,7 @@ type auditedRow struct {
 
 func newUncapturedError(key description.ObjectKey, name, verb string) error {
 	return fmt.Errorf("%w: %s %q was %s on the primary without an event trigger, as by a direct write to a catalog or under event_triggers = off",
-		description.ErrReseed, key, name, verb)
+		description.ErrUncaptured, key, name, verb)
 }
 
 // removeMatchingEntriesSQL returns the audit $1 without the entries whose fields all equal the stored ones. That is true
@@ -103,7 +103,7 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 	case err != nil:
 		return err
 	case !isSame && isDeparsed:
-		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", description.ErrReseed, o.ObjectKey, o.Name)
+		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", description.ErrDiverged, o.ObjectKey, o.Name)
 	case !isSame && o.Class == description.ClassIndex:
 		return r.markIndexesOutdated(ctx, o.parent)
 	case !isSame:

@@ -25,7 +25,7 @@ func (r *reconciler) checkEarlierUses(ctx context.Context, createdOIDs []uint32)
 			continue
 		} else if o.Class != description.ClassColumn || o.failure != "" || o.Generated != "" || slices.Contains(createdOIDs, o.parent) {
 			return fmt.Errorf("%w: %s %q uses an object that was created on the primary without an event trigger",
-				description.ErrReseed, o.ObjectKey, o.Name)
+				description.ErrDiverged, o.ObjectKey, o.Name)
 		}
 		if o.received == nil {
 			r.changed = append(r.changed, o)

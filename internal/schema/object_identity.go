@@ -70,7 +70,7 @@ func (r *reconciler) getStoreIdentity(ctx context.Context, o *object) (string, e
 func (r *reconciler) execOn(ctx context.Context, verb string, o *object, action string) error {
 	identity, err := r.getStoreIdentity(ctx, o)
 	if identity == "" {
-		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", description.ErrReseed, o.ObjectKey, o.Name))
+		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", description.ErrDiverged, o.ObjectKey, o.Name))
 	}
 	return r.exec(ctx, "%s %s %s", verb, identity, action)
 }

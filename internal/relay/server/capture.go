@@ -38,6 +38,7 @@ type captureMonitor struct {
 
 	mutex        sync.Mutex
 	interruption error
+	gapEnd       change.Position
 	stopSource   context.CancelCauseFunc
 }
 
@@ -74,8 +75,14 @@ func (g *captureMonitor) readState(ctx context.Context, conn *pgx.Conn) (err err
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.interruption = g.state.Interruption
+	g.interruption, g.gapEnd = g.state.Interruption, g.state.GapEnd
 	return nil
+}
+
+func (o *primaryOrigin) getCaptureGapEnd() change.Position {
+	o.capture.mutex.Lock()
+	defer o.capture.mutex.Unlock()
+	return o.capture.gapEnd
 }
 
 func (g *captureMonitor) repairObjects(ctx context.Context, session *primary.Session) error {

@@ -98,8 +98,9 @@ type fakeOrigin struct {
 
 var errPrimaryDown = errors.New("the fake primary is down")
 
-func (o *fakeOrigin) prepare(context.Context) error { return nil }
-func (o *fakeOrigin) describe(*admin.RelayStatus)   {}
+func (o *fakeOrigin) prepare(context.Context) error     { return nil }
+func (o *fakeOrigin) getCaptureGapEnd() change.Position { return 0 }
+func (o *fakeOrigin) describe(*admin.RelayStatus)       {}
 
 func (o *fakeOrigin) readLineage(context.Context) (lineage change.Lineage, err error) {
 	o.primary.update(func() {

@@ -25,6 +25,8 @@ type changeSource interface {
 	// describe fills in the source, why it was chosen, and its slot.
 	describe(status *admin.RelayStatus)
 	readLineage(ctx context.Context) (change.Lineage, error)
+	// getCaptureGapEnd returns wire.Reply.CaptureGapEnd as of the last readLineage.
+	getCaptureGapEnd() change.Position
 	// runBackground writes the heartbeats of one feed, and does any other periodic work, until ctx ends.
 	runBackground(ctx context.Context, f *logGeneration)
 }

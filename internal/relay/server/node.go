@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
@@ -148,6 +149,7 @@ func newNode(config Config) (*node, error) {
 		return nil, configerror.Wrap(err)
 	}
 	n.server = &server{listener: listener, token: token, logger: config.Logger, getFeed: n.getStreamingFeed, subscribers: make(map[*session]struct{})}
+	n.server.getCaptureGapEnd = func() change.Position { return n.origin.getCaptureGapEnd() }
 	n.admin, err = admin.Listen(config.AdminAddress, admin.Node{
 		GetStatus:  func() any { return n.getStatus() },
 		CheckReady: n.checkReady,

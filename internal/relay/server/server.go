@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
@@ -41,6 +42,9 @@ type server struct {
 	failures  errorlog.Limiter
 	followers followerSet
 	known     knownFollowers
+	seedTurns seedTurns
+	// getCaptureGapEnd returns wire.Reply.CaptureGapEnd.
+	getCaptureGapEnd func() change.Position
 
 	mutex       sync.Mutex
 	subscribers map[*session]struct{}
@@ -95,6 +99,10 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		_ = conn.WriteReply(&wire.Reply{})
 		return
 	}
+	if hello.Purpose == wire.PurposeSeedTurn {
+		_ = conn.WriteReply(s.answerSeedTurn(client))
+		return
+	}
 	defer client.release()
 	removeFollower := s.followers.addConnection(client.getStatus().AdminURL)
 	var saves sync.WaitGroup // A slow disk must not delay the client.
@@ -118,6 +126,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		_ = client.run(ctx) // A probe or a hold ends by closing its connection.
 		return
 	}
+	s.seedTurns.finish(client.getStatus().AdminURL)
 	logger := s.logger.With("subscriber", hello.Name, "address", socket.RemoteAddr().String())
 	logger.Info("subscriber connected", "after", hello.After, "resumed", reply.IsResumed)
 	s.mutex.Lock()
@@ -154,7 +163,7 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		return client.feed.locateSnapshot(ctx, client.hello)
 	case wire.PurposeHold:
 		client.pin = client.feed.log.Pin()
-		reply = &wire.Reply{Peers: s.listPeers(client.getStatus().GatewayAddress)}
+		reply = &wire.Reply{Peers: s.listPeers(client.getStatus().GatewayAddress), CaptureGapEnd: s.getCaptureGapEnd()}
 		if len(reply.Peers) == 0 && s.upstream != nil { // This relay's own replicas are nearer.
 			reply.Peers = s.upstream.listPeers(ctx, *client.hello)
 		}

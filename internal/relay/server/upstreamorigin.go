@@ -24,6 +24,8 @@ type upstreamOrigin struct {
 	config relay.ClientConfig
 	// isSourceWAL is that of the latest wire.Reply.
 	isSourceWAL atomic.Bool
+	// captureGapEnd is the change.Position of the latest hold.
+	captureGapEnd atomic.Uint64
 
 	mutex        sync.Mutex
 	subscription *relay.Subscription // nil between two Runs
@@ -68,7 +70,12 @@ func (o *upstreamOrigin) acquireHold(ctx context.Context) (*relay.RetentionHold,
 	if err != nil {
 		return nil, fmt.Errorf("no upstream relay among %s is streaming: %w", strings.Join(o.config.Addresses, ", "), err)
 	}
+	o.captureGapEnd.Store(uint64(hold.CaptureGapEnd))
 	return hold, nil
+}
+
+func (o *upstreamOrigin) getCaptureGapEnd() change.Position {
+	return change.Position(o.captureGapEnd.Load())
 }
 
 func (o *upstreamOrigin) replaceHold(hold *relay.RetentionHold) {

@@ -44,6 +44,9 @@ const (
 	// PurposeRetain sets the position after which the node with Hello.AdminURL needs the log to Hello.After, also across
 	// restarts of both. Zero leaves the position as it is. The Reply ends the connection.
 	PurposeRetain Purpose = "retain"
+	// PurposeSeedTurn asks whether the replica with Hello.AdminURL may give up its store, or with Hello.IsSeeding
+	// says that it is replacing it. The Reply ends the connection.
+	PurposeSeedTurn Purpose = "seed_turn"
 	// PurposeLocate asks for the position of Hello.Snapshot. The Reply has it, or 0, and ends the connection.
 	PurposeLocate Purpose = "locate"
 )
@@ -69,7 +72,8 @@ type Hello struct {
 	// LastHeartbeat is the last one that the client has received, if any. A relay whose log lacks it refuses the client.
 	LastHeartbeat Heartbeat `json:"last_heartbeat,omitzero"`
 
-	Snapshot *change.Snapshot `json:"snapshot,omitempty"`
+	Snapshot  *change.Snapshot `json:"snapshot,omitempty"`
+	IsSeeding bool             `json:"is_seeding,omitempty"`
 	// HopCount is the number of following relays that have forwarded the request.
 	HopCount uint32 `json:"hop_count,omitempty"`
 }
@@ -94,6 +98,10 @@ type Reply struct {
 	Bookmark  changelog.Bookmark `json:"bookmark"`
 	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
 	Peers []string `json:"peers,omitempty"`
+	// CaptureGapEnd, sent for PurposeHold, ends the last interruption of capture on the primary. A log can lack changes before it.
+	CaptureGapEnd change.Position `json:"capture_gap_end,omitempty"`
+	// HasSeedTurn answers PurposeSeedTurn.
+	HasSeedTurn bool `json:"has_seed_turn,omitempty"`
 	// MarksRoleChanges is set if the relay's own source marks the commits that change roles. Otherwise only a heartbeat proves that those have arrived.
 	MarksRoleChanges bool `json:"marks_role_changes,omitempty"`
 	// IsSourceWAL is set if the WAL decoder feeds the relay, directly or through the relays that it follows.

@@ -193,7 +193,11 @@ func ParsePayload(encoded []byte) (*Payload, error) {
 		return nil, fmt.Errorf("schema change has format version %d; this build reads version %d", p.Version, payloadVersion)
 	}
 	if p.Failure != "" {
-		return nil, fmt.Errorf("%w: the primary could not capture %s", ErrReseed, p.Failure)
+		cause := ErrReseed
+		if strings.HasPrefix(p.Failure, gapPrefix) {
+			cause = ErrDiverged
+		}
+		return nil, fmt.Errorf("%w: the primary could not capture %s", cause, p.Failure)
 	}
 	var err error
 	p.ParsedSnapshot, err = ParseSnapshot(p.Snapshot)
@@ -286,6 +290,17 @@ func (p *Payload) GetOldestXID() uint64 {
 // or the store cannot follow it.
 // The replica has to seed again.
 var ErrReseed = errors.New("the replica has to seed again")
+
+// gapPrefix is part of the payload's format: slipstream.emit_gap starts the Failure with it, during or after an interruption of capture.
+const gapPrefix = "all changes: "
+
+// These wrap ErrReseed. With any other such error, the store was right before the commit that failed.
+var (
+	// ErrUncaptured means that an audit has found a change that fired no event trigger, in that or an earlier commit.
+	ErrUncaptured = fmt.Errorf("%w", ErrReseed)
+	// ErrDiverged means that the store has differed from the primary since an earlier commit.
+	ErrDiverged = fmt.Errorf("%w", ErrReseed)
+)
 
 // EarlierVersion is the catalog row of a column or materialized view at the start of the command that describes it. The description
 // replaces the evidence of an earlier rewrite without event triggers, which no audit may have seen yet.
