@@ -53,7 +53,7 @@ func (s *supervisor) waitForSeedTurn(ctx context.Context) error {
 		}
 		hold.Close()
 		// The snapshot can lack changes that were not captured, or have commits that a restarted primary has lost.
-		if s.publisher.GetStatus().Position < hold.CaptureGapEnd || hold.Lineage.StartTime != s.historyTracker.getHistory().Lineage.StartTime {
+		if s.publisher.GetStatus().Position < hold.CaptureGapEnd || hold.Lineage.StartTime != s.historyTracker.getHistory().StartTime {
 			return nil
 		}
 	}
