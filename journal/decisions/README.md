@@ -90,6 +90,7 @@
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
 - [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
 - [Restarting a relay late in a large transaction](relay/relay-restart.md)
+- [Taking turns to seed](relay/seed-turns.md)
 - [What makes status fail, and what preflight predicts](relay/status-exit-code.md)
 - [Switchovers without a seed](relay/switchover.md)
 
