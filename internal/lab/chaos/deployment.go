@@ -15,6 +15,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/lab/proxy"
 	"slipstream/internal/storefiles"
 )
 
@@ -22,7 +23,7 @@ const startTimeout = 10 * time.Minute
 
 // link is the proxy through which one node reaches another.
 type link struct {
-	*proxy
+	*proxy.Proxy
 	from, to string
 }
 
@@ -102,13 +103,13 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig) {
 	relayNames, relayAddresses := map[string]string{}, map[string]string{}
 	addLink := func(from, to, target string) string {
-		proxy, err := startProxy(target)
+		started, err := proxy.Start(target)
 		if err != nil {
 			*failure = errors.Join(*failure, err)
 			return target
 		}
-		d.links = append(d.links, link{proxy, from, to})
-		return proxy.getAddress()
+		d.links = append(d.links, link{started, from, to})
+		return started.GetAddress()
 	}
 	return func(config *cluster.NodeConfig) {
 		config.Environment = append(config.Environment, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
@@ -206,7 +207,7 @@ func (d *deployment) close() (err error) {
 		}
 	}
 	for _, link := range d.links {
-		link.close()
+		link.Close()
 	}
 	for _, path := range d.mountPoints {
 		err = errors.Join(err, unmountDisk(path), os.Remove(path))

@@ -183,8 +183,8 @@ func partitionNode(i *injection) error {
 	i.fault.Detail = fmt.Sprintf("half-open: %t; links:", halfOpen)
 	for _, link := range links {
 		i.fault.Detail += fmt.Sprintf(" %s>%s", link.from, link.to)
-		link.cut()
-		defer link.heal(halfOpen)
+		link.Cut()
+		defer link.Heal(halfOpen)
 	}
 	i.waitForDuration()
 	return nil

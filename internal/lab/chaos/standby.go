@@ -78,8 +78,8 @@ func (d *deployment) addStandby(ctx context.Context) (err error) {
 		return err
 	}
 	for _, link := range d.links {
-		if *link.target.Load() == "" {
-			link.target.Store(new(formatAddress(server)))
+		if link.GetTarget() == "" {
+			link.SetTarget(formatAddress(server))
 		}
 	}
 	d.recording.setPrimaryDSN(fmt.Sprintf("postgres:///%s?host=/proc/self/fd/%d&port=5432&user=postgres", cluster.Database, d.standby.socketDirectory.Fd()))
@@ -87,7 +87,7 @@ func (d *deployment) addStandby(ctx context.Context) (err error) {
 }
 
 func (d *deployment) listLinksTo(server *postgres.Server) []link {
-	return slices.DeleteFunc(slices.Clone(d.links), func(link link) bool { return *link.target.Load() != formatAddress(server) })
+	return slices.DeleteFunc(slices.Clone(d.links), func(link link) bool { return link.GetTarget() != formatAddress(server) })
 }
 
 func (d *deployment) admitWriters() error {
@@ -244,11 +244,11 @@ func (i *injection) commitWithoutStandby(duration time.Duration) error {
 // cutLinks cuts links until heal is called, after which their connections do not resume.
 func cutLinks(links []link) (heal func()) {
 	for _, link := range links {
-		link.cut()
+		link.Cut()
 	}
 	return func() {
 		for _, link := range links {
-			link.heal(true)
+			link.Heal(true)
 		}
 	}
 }

@@ -1,4 +1,5 @@
-package chaos
+// Package proxy stands in for a network link between two local processes, so that it can be partitioned.
+package proxy
 
 import (
 	"context"
@@ -9,14 +10,14 @@ import (
 )
 
 const (
-	proxyBufferBytes = 64 << 10
+	bufferBytes = 64 << 10
 	// keepaliveDelay is when a silent client learns that its connection was forgotten. A proxy's kernel
 	// answers TCP keepalives, so the proxy has to stand in for the reset that they would provoke.
 	keepaliveDelay = 30 * time.Second
 )
 
-// proxy is one network link: a loopback TCP proxy that can be turned into a black hole.
-type proxy struct {
+// Proxy is one network link: a loopback TCP proxy that can be turned into a black hole.
+type Proxy struct {
 	listener net.Listener
 	target   atomic.Pointer[string]
 	ctx      context.Context
@@ -32,12 +33,13 @@ type proxy struct {
 	connections map[net.Conn]struct{} // the clients' side
 }
 
-func startProxy(target string) (*proxy, error) {
+// Start listens on a free loopback port, and forwards each connection to the address target.
+func Start(target string) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener, healed: make(chan struct{}), connections: map[net.Conn]struct{}{}}
+	p := &Proxy{listener: listener, healed: make(chan struct{}), connections: map[net.Conn]struct{}{}}
 	p.target.Store(&target)
 	close(p.healed)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -53,16 +55,24 @@ func startProxy(target string) (*proxy, error) {
 	return p, nil
 }
 
-func (p *proxy) getAddress() string { return p.listener.Addr().String() }
+// GetTarget returns the address to which new connections are forwarded.
+func (p *Proxy) GetTarget() string { return *p.target.Load() }
 
-func (p *proxy) close() {
+// SetTarget applies to later connections.
+func (p *Proxy) SetTarget(address string) { p.target.Store(&address) }
+
+// GetAddress returns the address on which the proxy listens.
+func (p *Proxy) GetAddress() string { return p.listener.Addr().String() }
+
+// Close ends every connection.
+func (p *Proxy) Close() {
 	_ = p.listener.Close()
 	p.cancel()
 	p.group.Wait()
 }
 
-// cut stops all traffic, including the closing of connections, until heal.
-func (p *proxy) cut() {
+// Cut stops all traffic, including the closing of connections, until Heal.
+func (p *Proxy) Cut() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.cutCount++; p.cutCount == 1 {
@@ -70,9 +80,9 @@ func (p *proxy) cut() {
 	}
 }
 
-// heal ends one cut. With forget the existing connections do not resume, as after a firewall lost its
+// Heal ends one cut. With forget the existing connections do not resume, as after a firewall lost its
 // state: neither side is told, and each gets a reset when it next sends.
-func (p *proxy) heal(forget bool) {
+func (p *Proxy) Heal(forget bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if forget {
@@ -88,7 +98,7 @@ func (p *proxy) heal(forget bool) {
 }
 
 // waitUntilHealed blocks during a partition, and returns the epoch after it.
-func (p *proxy) waitUntilHealed() int {
+func (p *Proxy) waitUntilHealed() int {
 	p.mutex.Lock()
 	healed := p.healed
 	p.mutex.Unlock()
@@ -101,10 +111,10 @@ func (p *proxy) waitUntilHealed() int {
 	return p.epoch
 }
 
-func (p *proxy) serve(client net.Conn) {
+func (p *Proxy) serve(client net.Conn) {
 	defer client.Close()
 	p.waitUntilHealed()
-	server, err := (&net.Dialer{}).DialContext(p.ctx, "tcp", *p.target.Load())
+	server, err := (&net.Dialer{}).DialContext(p.ctx, "tcp", p.GetTarget())
 	if err != nil {
 		return
 	}
@@ -123,9 +133,9 @@ func (p *proxy) serve(client net.Conn) {
 	delete(p.connections, client)
 }
 
-func (p *proxy) forward(source, destination net.Conn, epoch int) {
+func (p *Proxy) forward(source, destination net.Conn, epoch int) {
 	defer source.Close()
-	buffer := make([]byte, proxyBufferBytes)
+	buffer := make([]byte, bufferBytes)
 	for {
 		count, err := source.Read(buffer)
 		if p.waitUntilHealed() != epoch {

@@ -1,4 +1,4 @@
-package chaos
+package proxy
 
 import (
 	"errors"
@@ -24,12 +24,12 @@ func TestProxyPartition(t *testing.T) {
 				_ = conn.Close()
 			}
 		}()
-		proxy, err := startProxy(listener.Addr().String())
+		proxy, err := Start(listener.Addr().String())
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer proxy.close()
-		client, err := net.Dial("tcp", proxy.getAddress())
+		defer proxy.Close()
+		client, err := net.Dial("tcp", proxy.GetAddress())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -44,11 +44,11 @@ func TestProxyPartition(t *testing.T) {
 		if err := exchange("a", time.Minute); err != nil {
 			t.Fatalf("before the partition: %v", err)
 		}
-		proxy.cut()
+		proxy.Cut()
 		if err := exchange("b", 200*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("during the partition: error = %v, expected a timeout", err)
 		}
-		proxy.heal(forget)
+		proxy.Heal(forget)
 		if err := exchange("", time.Minute); forget != errors.Is(err, syscall.ECONNRESET) || !forget && err != nil {
 			t.Fatalf("after heal(forget=%t): error = %v", forget, err)
 		}
