@@ -47,6 +47,18 @@ const (
 	MidMove           Point = "mid-move"
 )
 
+// The steps of a clone. MidCloneSource is the peer's, and the others are the new replica's.
+const (
+	MidClone           Point = "mid-clone"
+	MidCloneSource     Point = "mid-clone-source"
+	AfterCloneProgress Point = "after-clone-progress"
+	AfterCloneRound    Point = "after-clone-round"
+	BeforeCloneWAL     Point = "before-clone-wal"
+	BeforeCloneMove    Point = "before-clone-move"
+	AfterCloneMove     Point = "after-clone-move"
+	AfterCloneRecovery Point = "after-clone-recovery"
+)
+
 var (
 	armedPoint      Point
 	remainingPasses atomic.Int64

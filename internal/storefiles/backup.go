@@ -1,15 +1,9 @@
 package storefiles
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,22 +12,12 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/backup"
 	"slipstream/internal/storefiles/image"
 )
 
-const (
-	// maxImageWorkers keep a backup short: the server logs page images during it, and the image includes that WAL.
-	maxImageWorkers = 6
-
-	controlFilePath = "global/pg_control"
-	walDirectory    = "pg_wal"
-)
-
-var (
-	// The server empties or does not need these at a start. addWAL adds the segments that recovery reads.
-	omittedDirectories  = []string{walDirectory, "pg_replslot", "pg_dynshmem", "pg_notify", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
-	omittedFilePrefixes = []string{"postmaster.", "backup_label", "pg_internal.init", "pg_control"}
-)
+// maxImageWorkers keep a backup short: the server logs page images during it, and the image includes that WAL.
+const maxImageWorkers = 6
 
 // FileCheck returns an error that wraps store.ErrDamaged if the files of the running store have lost pages.
 type FileCheck func(context.Context, *pgx.Conn) error
@@ -66,19 +50,12 @@ func (m *Medium) writeImage(ctx context.Context, database string, priority cpuPr
 }
 
 func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer, priority cpuPriority, checkFiles FileCheck) error {
-	startFunction, stopFunction := "pg_backup_start('slipstream', true)", "pg_backup_stop(false)"
-	if m.server.Installation().MajorVersion < 15 {
-		startFunction, stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
-	}
 	// The slot keeps checkpoints from recycling the backup's WAL. All types are exact, because users' implicit casts make others ambiguous.
 	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot($1::name, true, true)", fmt.Sprint("slipstream_image_", conn.PgConn().PID())); err != nil {
 		return err
 	}
-	var firstSegment, lastSegment, label string
-	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name("+startFunction+")").Scan(&firstSegment); err != nil {
-		return err
-	}
-	if err := addDataFiles(ctx, writer, m.files.path); err != nil {
+	running, err := backup.Start(ctx, conn, m.files.path, m.server.Installation().MajorVersion, writer)
+	if err != nil {
 		return err
 	}
 	jobCount := min(max(scheduling.GetCount()/2, 1), maxImageWorkers)
@@ -89,11 +66,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	var position change.Position
 	var requests uint64
 	m.runLocked(func() { position, requests = m.flushed, m.imageRequests })
-	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(lsn - 1::numeric), labelfile FROM "+stopFunction).Scan(&lastSegment, &label); err != nil {
-		return err
-	}
-	writer.AddContent("backup_label", []byte(label))
-	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
+	if _, err := running.Stop(ctx, writer); err != nil {
 		return err
 	}
 	if err := writer.StoreFiles(ctx, jobCount, priority.runImageJob); err != nil {
@@ -118,51 +91,6 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 		m.runLocked(func() {
 			m.manifest, m.savedPosition, m.savedRequests, m.imageCount = manifest, position, requests, m.imageCount+1
 		})
-	}
-	return err
-}
-
-func addDataFiles(ctx context.Context, writer *image.Writer, directory string) error {
-	if err := visitFiles(ctx, directory, func(path string, file *os.File) error {
-		switch {
-		case file == nil:
-			if writer.AddDirectory(path); slices.Contains(omittedDirectories, path) {
-				return fs.SkipDir
-			}
-		case !slices.ContainsFunc(omittedFilePrefixes, func(prefix string) bool { return strings.HasPrefix(filepath.Base(path), prefix) }):
-			return addFile(writer, path, file)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	// A read that overlaps a write can return parts of both versions, and no WAL record repairs this file.
-	for previous := []byte(nil); ; {
-		content, err := os.ReadFile(filepath.Join(directory, controlFilePath))
-		if err != nil {
-			return err
-		} else if bytes.Equal(content, previous) {
-			writer.AddContent(controlFilePath, content)
-			return nil
-		}
-		previous = content
-	}
-}
-
-func addWAL(ctx context.Context, writer *image.Writer, directory, firstSegment, lastSegment string) error {
-	return visitFiles(ctx, filepath.Join(directory, walDirectory), func(name string, file *os.File) error {
-		isNeeded := len(name) == len(firstSegment) && firstSegment <= name && name <= lastSegment || strings.HasSuffix(name, ".history")
-		if file == nil || !isNeeded {
-			return nil
-		}
-		return addFile(writer, filepath.Join(walDirectory, name), file)
-	})
-}
-
-func addFile(writer *image.Writer, path string, file *os.File) error {
-	info, err := file.Stat()
-	if err == nil {
-		writer.AddFile(path, info.Size())
 	}
 	return err
 }

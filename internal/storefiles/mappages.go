@@ -7,13 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/scheduling"
+	"slipstream/internal/storefiles/backup"
 )
 
 // zeroTornMapPages zeroes each page of a free space map or visibility map that fails its checksum, in the stopped store in directory.
@@ -23,9 +22,8 @@ func zeroTornMapPages(ctx context.Context, directory string) error {
 	var group errgroup.Group
 	group.SetLimit(scheduling.GetCount())
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, _ fs.DirEntry, _ error) error { // The server reports an unreadable directory.
-		if match := relationFilePattern.FindStringSubmatch(path); match != nil && strings.Contains(path, "_") {
-			segmentIndex, _ := strconv.ParseInt(match[1], 10, 64) // The first segment has no suffix.
-			group.Go(func() error { return zeroInvalidPages(filepath.Join(directory, path), segmentIndex) })
+		if segment, _ := backup.ParseSegmentPath(path); segment.IsMap {
+			group.Go(func() error { return zeroInvalidPages(filepath.Join(directory, path), segment.FirstPage) })
 		}
 		return ctx.Err()
 	})
@@ -33,17 +31,17 @@ func zeroTornMapPages(ctx context.Context, directory string) error {
 }
 
 // zeroInvalidPages does not sync, because it runs again before each start.
-func zeroInvalidPages(path string, segmentIndex int64) error {
+func zeroInvalidPages(path string, firstPage int64) error {
 	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var page [pageBytes]byte
+	var page [backup.PageBytes]byte
 	for index := int64(0); err == nil; index++ {
-		if _, err = file.ReadAt(page[:], index*pageBytes); err == nil && !isPageValid(&page, uint32(segmentIndex*segmentPages+index)) {
+		if _, err = file.ReadAt(page[:], index*backup.PageBytes); err == nil && !backup.IsPageValid(&page, uint32(firstPage+index)) {
 			clear(page[:])
-			_, err = file.WriteAt(page[:], index*pageBytes)
+			_, err = file.WriteAt(page[:], index*backup.PageBytes)
 		}
 	}
 	if errors.Is(err, io.EOF) {

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/postgres"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/backup"
 	"slipstream/internal/testsupport"
 )
 
@@ -128,7 +129,7 @@ func TestVerifyPagesFindsTornPage(t *testing.T) {
 	path := filepath.Join(server.DataDirectory(), "base/1/1255") // pg_proc
 	content, err := os.ReadFile(path)
 	testsupport.RequireNoError(t, err)
-	copy(content[pageBufferBytes+pageBytes/2:], content[pageBytes/2:pageBytes])
+	copy(content[pageBufferBytes+backup.PageBytes/2:], content[backup.PageBytes/2:backup.PageBytes])
 	testsupport.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	if err := verifyPages(t.Context(), server.DataDirectory()); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("verifyPages returned %v, expected store.ErrDamaged", err)

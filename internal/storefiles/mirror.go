@@ -4,65 +4,28 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"slipstream/internal/storefiles/backup"
 )
 
 const (
 	mirrorChunkBytes = 256 << 10
 	// mirrorSyncBytes bounds the unsynced writes to one file, behind which the flushes of other programs would wait.
 	mirrorSyncBytes = 16 << 20
-	// temporaryFilesPath is where the server's queries spill. No copy needs it.
-	temporaryFilesPath = "base/pgsql_tmp"
 )
-
-// visitFiles calls visit for each directory and each open regular file of a data directory, with its relative path.
-// file is nil for a directory, whose content fs.SkipDir omits. The server may be running and removing files.
-func visitFiles(ctx context.Context, directory string, visit func(path string, file *os.File) error) error {
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case errors.Is(err, fs.ErrNotExist) && path != ".":
-			return nil
-		case err != nil:
-			return err
-		case path == temporaryFilesPath && entry.IsDir():
-			return fs.SkipDir
-		case path == temporaryFilesPath:
-			return nil
-		case entry.IsDir():
-			return visit(path, nil)
-		case !entry.Type().IsRegular():
-			return fmt.Errorf("%s in %s is not a regular file", path, directory)
-		}
-		file, err := root.Open(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer file.Close()
-		return visit(path, file)
-	})
-}
 
 // mirrorDirectory makes destination equal to source. It writes only what differs, so a call while
 // the server runs shortens the one after it has stopped.
 func mirrorDirectory(ctx context.Context, source, destination string) error {
 	isPresent := map[string]bool{}
 	buffer := make([]byte, 2*mirrorChunkBytes)
-	if err := visitFiles(ctx, source, func(path string, file *os.File) error {
+	if err := backup.VisitFiles(ctx, source, func(path string, file *os.File) error {
 		path = filepath.Join(destination, path)
 		if isPresent[path] = true; file == nil {
 			return os.MkdirAll(path, 0o700)

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/scheduling"
 	"slipstream/internal/store"
+	"slipstream/internal/storefiles/backup"
 	"slipstream/internal/storefiles/image"
 )
 
@@ -163,6 +164,23 @@ func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
 	return errors.Join(m.moveToMemory(ctx), m.removeDiskCopies())
 }
 
+// DetachFiles leaves the stopped store without a data directory. It moves one that is on disk to destination, unless that exists.
+func (m *Medium) DetachFiles(destination string) error {
+	_, destinationErr := os.Lstat(destination)
+	if info, err := os.Lstat(m.server.DataDirectory()); err == nil && info.IsDir() && destinationErr != nil {
+		return os.Rename(m.server.DataDirectory(), destination)
+	}
+	return errors.Join(m.removeFiles(), datadir.RemoveWithMarker(m.server.DataDirectory(), markerName))
+}
+
+// AttachFiles makes source, the durable copy of another store, the data directory after DetachFiles. PlaceEmptyStore follows.
+func (m *Medium) AttachFiles(source string) error {
+	if err := errors.Join(m.updateOwner(), datadir.WriteFile(filepath.Join(source, settingsFileName), nil), m.owner.assignFiles(source)); err != nil {
+		return err
+	}
+	return m.replaceLink(source)
+}
+
 func (m *Medium) removeDiskCopies() error {
 	return errors.Join(os.RemoveAll(m.getStagingPath()), datadir.RemoveWithMarker(m.getPreviousPath(), markerName))
 }
@@ -251,7 +269,7 @@ func (m *Medium) linkDirectory(directory string) error {
 	const temporaryName = "temporary"
 	temporaryPath := filepath.Join(m.getStorePath(), temporaryName)
 	if err := errors.Join(os.MkdirAll(temporaryPath, 0o700), m.owner.assignFiles(temporaryPath), os.WriteFile(filepath.Join(directory, settingsFileName), []byte(memorySettings), 0o600),
-		os.Symlink(filepath.Join(postgres.ChildDirectory, temporaryName), filepath.Join(directory, temporaryFilesPath)), m.owner.assignFiles(directory)); err != nil {
+		os.Symlink(filepath.Join(postgres.ChildDirectory, temporaryName), filepath.Join(directory, backup.TemporaryFilesPath)), m.owner.assignFiles(directory)); err != nil {
 		return err
 	}
 	if m.isOnDisk() {

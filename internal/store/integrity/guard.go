@@ -24,7 +24,7 @@ import (
 // PostgreSQL reads both as a table with fewer rows, and no page checksum fails.
 //
 // Call InspectFiles before the server starts, CheckRelations after it has recovered, and then
-// RecordSizes and ScrubPages periodically. Only those two and VerifyFiles may be called concurrently.
+// RecordSizes and ScrubPages periodically. Only those two, CheckZeroPages and VerifyFiles may be called concurrently.
 type Guard struct {
 	mutex  sync.Mutex
 	server *postgres.Server

@@ -47,6 +47,24 @@ func (g *Guard) VerifyFiles(ctx context.Context, conn *pgx.Conn) error {
 	return ctx.Err()
 }
 
+// CheckZeroPages is ScrubPages for some pages of the relation at path, which a reader of its files has found to be zero.
+func (g *Guard) CheckZeroPages(ctx context.Context, conn *pgx.Conn, path string, pages rangeset.Set[int64]) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	file, losses := g.record.Files[path], map[string]pageLoss{}
+	if !g.isChecked || file == nil {
+		return nil
+	}
+	for _, zeroPages := range pages {
+		for _, usedPages := range file.UsedPages.Intersect(zeroPages) {
+			if err := g.findZeroedPage(path, usedPages, losses); err != nil {
+				return err
+			}
+		}
+	}
+	return g.checkLosses(ctx, conn, losses)
+}
+
 // verifyUsedPages advances only past pages without damage, so a later call reports the same error.
 func (g *Guard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
 	if len(g.scrubQueue) == 0 {

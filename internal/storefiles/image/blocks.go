@@ -3,8 +3,6 @@ package image
 import (
 	"context"
 	"errors"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -33,34 +31,15 @@ func (j *Job) Run(ctx context.Context) error {
 	defer source.Close()
 	buffer := make([]byte, maxBlockBytes)
 	for _, next := range j.Blocks {
-		content, err := next.readContent(source, buffer)
+		next.Extents, err = ReadExtents(source, next.Extents, buffer)
 		if err == nil {
-			err = j.storeBlock(next, content, encoder)
+			err = j.storeBlock(next, buffer[:SumSizes(next.Extents)], encoder)
 		}
 		if err := errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (b *block) readContent(source *os.Root, buffer []byte) ([]byte, error) {
-	planned, size := b.Extents, 0
-	b.Extents = nil
-	for _, part := range planned {
-		file, err := source.Open(part.Path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		part.Size, err = file.ReadAt(buffer[size:size+part.Size], part.Offset)
-		if _ = file.Close(); err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		b.Extents, size = append(b.Extents, part), size+part.Size
-	}
-	return buffer[:size], nil
 }
 
 // storeBlock keeps an existing file unless that is damaged. It leaves the sync of the directory to Writer.Commit.

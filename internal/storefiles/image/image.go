@@ -53,28 +53,15 @@ type Manifest struct {
 type block struct {
 	Name        string   `json:"name"`
 	StoredBytes int64    `json:"stored_bytes"`
-	Extents     []extent `json:"extents"`
-}
-
-type extent struct {
-	Path   string `json:"path"`
-	Offset int64  `json:"offset,omitempty"`
-	Size   int    `json:"size"`
+	Extents     []Extent `json:"extents"`
 }
 
 // GetSizes returns the total size of the files, and that of the blocks on disk.
 func (m *Manifest) GetSizes() (fileBytes, storedBytes int64) {
 	for _, listed := range m.Blocks {
-		fileBytes, storedBytes = fileBytes+int64(listed.getSize()), storedBytes+listed.StoredBytes
+		fileBytes, storedBytes = fileBytes+int64(SumSizes(listed.Extents)), storedBytes+listed.StoredBytes
 	}
 	return fileBytes, storedBytes
-}
-
-func (b *block) getSize() (size int) {
-	for _, part := range b.Extents {
-		size += part.Size
-	}
-	return size
 }
 
 func formatBlockName(content []byte) string { return fmt.Sprintf("%x", xxh3.Hash128(content).Bytes()) }
@@ -169,6 +156,11 @@ func (m *Manifest) Restore(ctx context.Context, directory, destination string, w
 			return err
 		}
 	}
+	root, err := os.OpenRoot(destination)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	for _, listed := range m.Blocks {
@@ -176,13 +168,13 @@ func (m *Manifest) Restore(ctx context.Context, directory, destination string, w
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			return listed.restore(directory, destination)
+			return listed.restore(directory, root)
 		})
 	}
 	return group.Wait()
 }
 
-func (b *block) restore(directory, destination string) error {
+func (b *block) restore(directory string, destination *os.Root) error {
 	path := filepath.Join(directory, b.Name)
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -190,24 +182,13 @@ func (b *block) restore(directory, destination string) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err == nil && (len(content) != b.getSize() || formatBlockName(content) != b.Name) {
+	if err == nil && (len(content) != SumSizes(b.Extents) || formatBlockName(content) != b.Name) {
 		err = errors.New("it has the content of another block")
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
 	}
-	for _, part := range b.Extents {
-		file, err := os.OpenFile(filepath.Join(destination, part.Path), os.O_WRONLY|os.O_CREATE, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = file.WriteAt(content[:part.Size], part.Offset)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-		content = content[part.Size:]
-	}
-	return nil
+	return WriteExtents(destination, b.Extents, content, 0)
 }
 
 // Remove deletes the image in directory, if there is one. A crash leaves the whole image or none.

@@ -16,22 +16,18 @@ import (
 	"slipstream/internal/datadir"
 )
 
-// minSeparateBytes is the size from which a file shares no block with others, so that their changes do not rewrite it.
-const minSeparateBytes = 1 << 20
-
 // Writer writes one image. It is not safe for concurrent use, and a directory has one Writer at a time.
 type Writer struct {
 	source, directory string
-	// planned has the blocks that are not stored yet. The last one has room for spareBytes more.
-	planned      []*block
-	spareBytes   int64
-	manifest     Manifest
-	writtenBytes int64
+	planner           Planner
+	manifest          Manifest
+	writtenBytes      int64
 }
 
 // NewWriter starts an image of files in source, which replaces the one in directory at Commit. The caller must call Close.
 func NewWriter(source, directory string) (*Writer, error) {
-	w := &Writer{source: source, directory: directory, manifest: Manifest{Version: formatVersion, Contents: map[string][]byte{}}}
+	w := &Writer{source: source, directory: directory, planner: Planner{BlockBytes: maxBlockBytes},
+		manifest: Manifest{Version: formatVersion, Contents: map[string][]byte{}}}
 	return w, errors.Join(os.MkdirAll(directory, 0o700), datadir.SyncDirectory(filepath.Dir(directory)))
 }
 
@@ -44,26 +40,15 @@ func (w *Writer) AddDirectory(path string) {
 func (w *Writer) AddContent(path string, content []byte) { w.manifest.Contents[path] = content }
 
 // AddFile adds the first size bytes of a file in the source. The next StoreFiles reads them.
-func (w *Writer) AddFile(path string, size int64) {
-	for offset := int64(0); offset == 0 || offset < size; offset += maxBlockBytes {
-		if size >= minSeparateBytes || size >= w.spareBytes {
-			w.planned, w.spareBytes = append(w.planned, &block{}), maxBlockBytes
-		}
-		last := w.planned[len(w.planned)-1]
-		last.Extents, w.spareBytes = append(last.Extents, extent{path, offset, int(min(size-offset, maxBlockBytes))}), w.spareBytes-size
-	}
-	if size >= minSeparateBytes {
-		w.spareBytes = 0
-	}
-}
+func (w *Writer) AddFile(path string, size int64) { w.planner.AddRange(path, 0, size) }
 
 // StoreFiles stores the added files in up to jobCount concurrent calls of runJob, which has the effect of Job.Run.
 func (w *Writer) StoreFiles(ctx context.Context, jobCount int, runJob func(context.Context, *Job) error) error {
-	jobs := slices.Repeat([]Job{{Source: w.source, Directory: w.directory}}, min(jobCount, len(w.planned)))
-	for index, next := range w.planned {
-		jobs[index%len(jobs)].Blocks = append(jobs[index%len(jobs)].Blocks, next)
+	planned := w.planner.TakeBlocks()
+	jobs := slices.Repeat([]Job{{Source: w.source, Directory: w.directory}}, min(jobCount, len(planned)))
+	for index, extents := range planned {
+		jobs[index%len(jobs)].Blocks = append(jobs[index%len(jobs)].Blocks, &block{Extents: extents})
 	}
-	w.planned, w.spareBytes = nil, 0
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range jobs {
 		group.Go(func() error { return runJob(ctx, &jobs[index]) })

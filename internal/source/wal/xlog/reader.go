@@ -82,11 +82,14 @@ type Reader struct {
 	partialStart change.Position
 	// previousStart is the start of the latest record, or 0 before the first.
 	previousStart change.Position
+	// compressedFlags are the flags of which a compressed page image has one.
+	compressedFlags uint8
+	keepsAll        bool
 }
 
 // NewReader returns a Reader for the stream that begins at start, which is a record boundary.
 func NewReader(format Format, start change.Position) *Reader {
-	return &Reader{format: format, magic: pageMagics[format.MajorVersion], position: start}
+	return &Reader{format: format, magic: pageMagics[format.MajorVersion], position: start, compressedFlags: imageCompressed}
 }
 
 // GetPosition returns the end of the consumed input.
@@ -211,14 +214,15 @@ func (r *Reader) addRecord(batch *Batch, encoded []byte) error {
 	record := &batch.Records[:recordCount+1][recordCount]
 	record.Start, record.End, record.Blocks = r.partialStart, alignUp(r.position, recordAlignment), batch.blocks[blockCount:]
 	record.XID, record.Info, record.Manager = native.Uint32(encoded[4:]), encoded[16]&0xf0, Manager(encoded[17])
-	if err := record.parseBody(encoded[recordHeaderSize:]); err != nil {
+	record.Checksum = checksum
+	if err := record.parseBody(encoded[recordHeaderSize:], r.compressedFlags); err != nil {
 		return err
 	}
 	if record.Manager == ManagerXLOG && record.Info == infoSwitch {
 		record.End = alignUp(record.End, change.Position(r.format.SegmentSize))
 	}
 	r.previousStart, r.skipUntil = record.Start, record.End
-	if record.isRelevant() {
+	if r.keepsAll || record.isRelevant() {
 		batch.Records, batch.blocks = batch.Records[:recordCount+1], batch.blocks[:blockCount+len(record.Blocks)]
 	}
 	return nil

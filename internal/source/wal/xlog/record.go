@@ -68,9 +68,10 @@ type Record struct {
 	TopXID  uint32
 	Manager Manager
 	// Info is the manager's operation code and flags.
-	Info   uint8
-	Blocks []Block
-	Main   []byte
+	Info     uint8
+	Checksum uint32
+	Blocks   []Block
+	Main     []byte
 }
 
 // Clone returns a copy that shares no memory with the record.
@@ -100,13 +101,13 @@ func (r *Record) newError(part string) error {
 
 // parseBody parses what follows the fixed header: tagged headers, then each block's image and
 // data, then the main data. r.Blocks must have the capacity for every block id.
-func (r *Record) parseBody(body []byte) error {
+func (r *Record) parseBody(body []byte, compressedFlags uint8) error {
 	r.TopXID, r.Blocks = 0, r.Blocks[:0]
 	payloadSize := 0
 	for hasMain := false; len(body) > payloadSize && !hasMain; {
 		switch tag := body[0]; {
 		case tag <= maxBlockID:
-			if body = r.parseBlockHeader(body); body == nil {
+			if body = r.parseBlockHeader(body, compressedFlags); body == nil {
 				return r.newError("block header")
 			}
 			block := &r.Blocks[len(r.Blocks)-1]
@@ -136,7 +137,7 @@ func (r *Record) parseBody(body []byte) error {
 }
 
 // parseBlockHeader appends a block and returns the bytes after its header, or nil if it is invalid.
-func (r *Record) parseBlockHeader(body []byte) []byte {
+func (r *Record) parseBlockHeader(body []byte, compressedFlags uint8) []byte {
 	count := len(r.Blocks)
 	if len(body) < 8 || count > 0 && r.Blocks[count-1].ID >= body[0] {
 		return nil
@@ -154,7 +155,7 @@ func (r *Record) parseBlockHeader(body []byte) []byte {
 		switch {
 		case block.imageFlags&imageHasHole == 0:
 			block.holeSize = 0
-		case block.imageFlags&imageCompressed == 0:
+		case block.imageFlags&compressedFlags == 0:
 			block.holeSize = PageSize - block.imageSize
 		default:
 			block.holeSize, body = native.Uint16(body), body[2:]

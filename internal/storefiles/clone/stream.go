@@ -1,0 +1,87 @@
+package clone
+
+import (
+	"context"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"slipstream/internal/crashpoint"
+	"slipstream/internal/notify"
+	"slipstream/internal/storefiles/backup"
+	"slipstream/internal/storefiles/image"
+)
+
+// A read that overlaps the server's write can return parts of both versions of a page. A page that stays invalid is damaged.
+const (
+	maxBlockAttempts  = 12
+	firstAttemptDelay = time.Millisecond
+)
+
+// runStream fetches blocks on a connection of its own.
+func (t *transfer) runStream(ctx context.Context, blocks <-chan []image.Extent) (err error) {
+	var stream *link
+	var buffer []byte
+	for extents := range blocks {
+		if stream == nil {
+			if stream, err = dialLink(ctx, t.peer, t.config.GetToken()); err != nil {
+				return err
+			}
+			buffer = make([]byte, blockBytes)
+		}
+		content := buffer[:image.SumSizes(extents)]
+		if err := t.fetchBlock(ctx, stream, extents, content); err != nil {
+			return err
+		}
+		t.fetchedMutex.Lock()
+		t.fetched = append(t.fetched, extents...)
+		t.fetchedMutex.Unlock()
+		t.updateStatus(func() { t.status.CopiedBytes += int64(len(content)) })
+		crashpoint.Pass(crashpoint.MidClone)
+	}
+	return nil
+}
+
+// fetchBlock makes the receiver's extents equal to the source's. content is a buffer of their size.
+func (t *transfer) fetchBlock(ctx context.Context, stream *link, extents []image.Extent, content []byte) error {
+	sent := request{Operation: read, CloneID: t.cloneID, Extents: extents}
+	if t.files.readOldBlock(extents, content) {
+		sent.Hash = xxh3.Hash128(content)
+	}
+	for attempt := 1; ; attempt++ {
+		answer, err := stream.call(sent)
+		isReceived := err == nil && answer.Hash != sent.Hash
+		if isReceived {
+			err = stream.receiveBlock(content, answer.Hash)
+			t.updateStatus(func() { t.receivedBytes += int64(len(content)) })
+		}
+		if err != nil {
+			return err
+		}
+		switch err := verifyPages(extents, content); {
+		case err == nil && isReceived:
+			return t.files.writeBlock(extents, content)
+		case err == nil || attempt == maxBlockAttempts:
+			return err
+		}
+		if sent.Hash = (xxh3.Uint128{}); !notify.Sleep(ctx, firstAttemptDelay<<(attempt-1)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// verifyPages returns a *refusal if a page in the block fails its checksum.
+func verifyPages(extents []image.Extent, content []byte) error {
+	for _, part := range extents {
+		segment, isRelation := backup.ParseSegmentPath(part.Path)
+		// The server ignores a partial page at the end of a file.
+		for offset := 0; isRelation && offset+backup.PageBytes <= part.Size; offset += backup.PageBytes {
+			fileOffset := part.Offset + int64(offset)
+			if !backup.IsPageValid((*[backup.PageBytes]byte)(content[offset:]), uint32(segment.FirstPage+fileOffset/backup.PageBytes)) {
+				return newRefusal(refusedForGood, "the page at offset %d of its file %s fails its checksum", fileOffset, part.Path)
+			}
+		}
+		content = content[part.Size:]
+	}
+	return nil
+}
