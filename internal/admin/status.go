@@ -66,6 +66,10 @@ type ReplicaStatus struct {
 	StallGraph []string `json:"stall_graph,omitempty"`
 
 	Seed *SeedProgress `json:"seed,omitempty"`
+	// CloneRefusal says why the latest seed of this process copies rows instead of a peer's files.
+	CloneRefusal string `json:"clone_refusal,omitempty"`
+	// CloneReceiver is the host of the replica that is cloning this one's files.
+	CloneReceiver string `json:"clone_receiver,omitempty"`
 	// UnavailableTables lists the tables that are not replicated or are being copied.
 	UnavailableTables []TableStatus `json:"unavailable_tables,omitempty"`
 	// SchemaProblems says which views, functions, indexes and other objects are not replicated, and why.

@@ -171,6 +171,12 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	notes = append(notes, listMediumNotes(status.StoreMedium)...)
 	if status.Seed != nil {
 		notes = append(notes, "seeding "+formatProgress(status.Seed))
+		if status.CloneRefusal != "" {
+			notes = append(notes, "the seed copies rows, because "+status.CloneRefusal)
+		}
+	}
+	if status.CloneReceiver != "" {
+		notes = append(notes, "a replica on "+status.CloneReceiver+" is cloning its files")
 	}
 	if status.TableCopy != nil {
 		notes = append(notes, "copying tables "+formatProgress(status.TableCopy))

@@ -52,7 +52,6 @@ const (
 	MidClone           Point = "mid-clone"
 	MidCloneSource     Point = "mid-clone-source"
 	AfterCloneProgress Point = "after-clone-progress"
-	AfterCloneRound    Point = "after-clone-round"
 	BeforeCloneWAL     Point = "before-clone-wal"
 	BeforeCloneMove    Point = "before-clone-move"
 	AfterCloneMove     Point = "after-clone-move"

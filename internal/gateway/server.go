@@ -107,6 +107,8 @@ type Config struct {
 	ParallelWorkers ParallelWorkerFinder
 	Routers         RouterConfig
 	Primary         PrimaryReader
+	// ProtocolHandlers is keyed by the name of a protocol option.
+	ProtocolHandlers map[string]ProtocolHandler
 
 	// interruptTimeout replaces the constant of that name in a test that must outlast a pause of the machine.
 	interruptTimeout time.Duration

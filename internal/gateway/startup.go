@@ -19,7 +19,7 @@ import (
 func (s *session) authenticate(ctx context.Context) bool {
 	_ = s.socket.SetDeadline(time.Now().Add(pgwire.HandshakeTimeout))
 	defer context.AfterFunc(ctx, func() { _ = s.socket.SetReadDeadline(s.acceptedAt.Add(newSessionGraceTime)) })()
-	parameters := s.readStartupParameters()
+	parameters := s.readStartupParameters(ctx)
 	if parameters == nil {
 		return false
 	}
@@ -80,8 +80,8 @@ func (s *session) refuseConnection(reason string) {
 	s.abort(pgwire.NewError(pgerrcode.CannotConnectNow, "the replica is not accepting connections: %s", reason))
 }
 
-// readStartupParameters also serves cancel requests and a router's monitor. It returns nil if no session follows.
-func (s *session) readStartupParameters() map[string]string {
+// readStartupParameters also serves cancel requests, a router's monitor and Config.ProtocolHandlers. It returns nil if no session follows.
+func (s *session) readStartupParameters(ctx context.Context) map[string]string {
 	startup, err := pgwire.ReadStartup(s.socket, s.server.certificate)
 	if s.client = startup.Conn; !s.checkHandshake(err) {
 		return nil
@@ -90,7 +90,7 @@ func (s *session) readStartupParameters() map[string]string {
 		s.server.cancelStatement(startup.Cancel.ProcessID, []byte(startup.Cancel.Secret))
 		return nil
 	}
-	if s.login.peer = startup.GetPeer(); !s.acceptRouter(startup) {
+	if s.login.peer = startup.GetPeer(); s.runProtocolHandler(ctx, startup) || !s.acceptRouter(startup) {
 		return nil
 	}
 	s.clientOutput = startup.AppendNegotiation(s.clientOutput)

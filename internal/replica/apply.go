@@ -115,6 +115,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
 			"analyze partitioned tables":              func(conn *pgx.Conn) error { return vacuum.AnalyzeParents(ctx, conn) },
+			"serve clones":                            func(conn *pgx.Conn) error { return s.serveClones(ctx, conn, database, engine) },
 			"schedule vacuums":                        func(conn *pgx.Conn) error { return s.scheduleVacuums(ctx, conn, database) },
 			"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
 		} {

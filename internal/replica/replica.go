@@ -32,6 +32,7 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/integrity"
 	"slipstream/internal/storefiles"
+	"slipstream/internal/storefiles/clone"
 	"slipstream/internal/textfile"
 )
 
@@ -71,8 +72,10 @@ type Config struct {
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Medium        storefiles.Config
-	Schema        schema.Options
-	Logger        *slog.Logger
+	// SeedMethod is SeedAuto or SeedLogical.
+	SeedMethod string
+	Schema     schema.Options
+	Logger     *slog.Logger
 }
 
 // node is a running replica.
@@ -99,6 +102,11 @@ type node struct {
 
 	counters     apply.Counters
 	seedProgress seed.Progress
+	relayToken   *textfile.Reloader[string]
+	cloneSource  clone.Source
+	// cloneReceiver is set during a clone, and cloneRefusal says why the latest seed is none.
+	cloneReceiver atomic.Pointer[clone.Receiver]
+	cloneRefusal  atomic.Pointer[string]
 	// durablePosition is zero until the store has recovered, and while it seeds.
 	durablePosition atomic.Uint64
 	// estimatedRedoTime is a time.Duration.
@@ -148,6 +156,10 @@ func Run(ctx context.Context, config Config) error {
 	if n.adminToken, err = textfile.NewTokenReloader(n.logger, config.AdminTokenFile); err != nil {
 		return fmt.Errorf("%w: --admin-token-file: %w", errConfiguration, err)
 	}
+	if n.relayToken, err = textfile.NewTokenReloader(n.logger, config.RelaySecurity.TokenFile); err != nil {
+		return fmt.Errorf("%w: --relay-token-file: %w", errConfiguration, err)
+	}
+	n.cloneSource.GetToken, n.cloneSource.Logger = n.relayToken.Load, n.logger
 	if err := n.openStore(ctx); ctx.Err() != nil && err != nil {
 		return nil
 	} else if err != nil {
@@ -175,6 +187,7 @@ func Run(ctx context.Context, config Config) error {
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: config.MaxConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
 		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(), Primary: n.newPrimaryReader(),
+		ProtocolHandlers: map[string]gateway.ProtocolHandler{clone.OptionName: n.cloneSource.Serve},
 	}); err != nil {
 		return err
 	}

@@ -76,6 +76,10 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	n.mutex.Unlock()
 	status.DefaultStalenessOverride = n.formatStalenessOverride()
 	status.RouterURLs = n.gateway.ListRouterURLs()
+	status.CloneReceiver = n.cloneSource.GetReceiver()
+	if refusal := n.cloneRefusal.Load(); refusal != nil {
+		status.CloneRefusal = *refusal
+	}
 	status.NextAction = nextActions[status.State]
 	if n.isStoreRunning() {
 		status.StorePID = n.server.PID()
@@ -90,6 +94,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	if engine == nil || subscription == nil {
 		if status.State == admin.ReplicaSeeding {
 			status.Seed = new(n.seedProgress.Get())
+			if receiver := n.cloneReceiver.Load(); receiver != nil {
+				status.Seed = new(receiver.GetStatus())
+			}
 		}
 		return status
 	}

@@ -125,7 +125,7 @@ func (s *session) ReadDecision(ctx context.Context) (decision commit.Decision, e
 	if err != nil || s.store.isAuxiliary() {
 		return commit.Decision{PreparedIDs: catchUpIDs}, err
 	}
-	if decision, err = readProgress(ctx, s.conn); err != nil {
+	if decision, err = ReadProgress(ctx, s.conn); err != nil {
 		return decision, err
 	}
 	decision.PreparedIDs = append(decision.PreparedIDs, catchUpIDs...)

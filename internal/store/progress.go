@@ -56,7 +56,8 @@ func Install(ctx context.Context, conn *pgx.Conn, seeded commit.Decision) error 
 	return err
 }
 
-func readProgress(ctx context.Context, conn *pgx.Conn) (decision commit.Decision, err error) {
+// ReadProgress returns the latest decision without Pending.
+func ReadProgress(ctx context.Context, conn *pgx.Conn) (decision commit.Decision, err error) {
 	var position string
 	history := &decision.History
 	if err := conn.QueryRow(ctx, `SELECT position::text, system_id, database_oid, timeline, prepared_ids, commit_time FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1`).
@@ -71,7 +72,7 @@ func readProgress(ctx context.Context, conn *pgx.Conn) (decision commit.Decision
 
 // ReadPosition returns the latest decision without Pending. Call it before an Engine uses the store.
 func (s *Store) ReadPosition(ctx context.Context) (commit.Decision, error) {
-	return readProgress(ctx, s.control)
+	return ReadProgress(ctx, s.control)
 }
 
 // terminateEarlierSessions precedes recovery, because a backend that outlived its client may still be running a PREPARE

@@ -164,8 +164,11 @@ func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
 	return errors.Join(m.moveToMemory(ctx), m.removeDiskCopies())
 }
 
-// DetachFiles leaves the stopped store without a data directory. It moves one that is on disk to destination, unless that exists.
+// DetachFiles leaves the stopped store without a data directory and an image. It moves files on disk to destination, unless that exists.
 func (m *Medium) DetachFiles(destination string) error {
+	if err := errors.Join(m.discardImage(), m.removeDiskCopies()); err != nil {
+		return err
+	}
 	_, destinationErr := os.Lstat(destination)
 	if info, err := os.Lstat(m.server.DataDirectory()); err == nil && info.IsDir() && destinationErr != nil {
 		return os.Rename(m.server.DataDirectory(), destination)
@@ -173,12 +176,18 @@ func (m *Medium) DetachFiles(destination string) error {
 	return errors.Join(m.removeFiles(), datadir.RemoveWithMarker(m.server.DataDirectory(), markerName))
 }
 
-// AttachFiles makes source, the durable copy of another store, the data directory after DetachFiles. PlaceEmptyStore follows.
-func (m *Medium) AttachFiles(source string) error {
-	if err := errors.Join(m.updateOwner(), datadir.WriteFile(filepath.Join(source, settingsFileName), nil), m.owner.assignFiles(source)); err != nil {
+// AttachFiles makes source, the durable copy of another store, the data directory on the store's medium.
+func (m *Medium) AttachFiles(ctx context.Context, source string) error {
+	if err := errors.Join(m.updateOwner(), m.DetachFiles(source), datadir.WriteFile(filepath.Join(source, settingsFileName), nil)); err != nil {
 		return err
 	}
-	return m.replaceLink(source)
+	if err := m.owner.assignFiles(source); err != nil {
+		return err
+	}
+	if err := m.replaceLink(source); err != nil {
+		return err
+	}
+	return m.PlaceEmptyStore(ctx)
 }
 
 func (m *Medium) removeDiskCopies() error {

@@ -234,7 +234,7 @@ func TestLaggingReplicaReleasesTheSnapshotOfACopy(t *testing.T) {
 
 func TestNewReplicaSeedsFromPeer(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + varietyFixture})
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + varietyFixture, ReplicaArguments: []string{"--seed-method", "logical"}})
 	transfers := startWrites(t, c, transferSQL)
 	transfers.waitForMore(t, 20)
 	node, err := c.AddReplica()

@@ -90,7 +90,9 @@ func checkOneSeedOnWAL(t *testing.T, c *clustertest.Cluster) {
 // checkSamplesUnderLoad runs typesSQL and adds each type while another table is written and read.
 // It then takes the tables through verify, a copy and a peer's seed.
 func checkSamplesUnderLoad(t *testing.T, typesSQL string, samples []columnSample) {
-	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE booking (id serial PRIMARY KEY)"})
+	c := clustertest.Start(t, clustertest.Options{
+		Fixture: "CREATE TABLE booking (id serial PRIMARY KEY)", ReplicaArguments: []string{"--seed-method", "logical"},
+	})
 	writer, reader, store := c.ConnectPrimary(t), connectReplica(t, c), c.ConnectStore(t, 0)
 	stopWrites := repeatInBackground(t, func(ctx context.Context) error {
 		_, err := writer.Exec(ctx, "INSERT INTO booking SELECT FROM pg_sleep(0.002)")

@@ -65,7 +65,7 @@ func runMigrations(ctx context.Context, store *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	migrations, err := listMigrations()
+	migrations, err := ListMigrations()
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,8 @@ func runMigrations(ctx context.Context, store *pgx.Conn) error {
 		"DELETE FROM slipstream.migration WHERE starts_with(name, '"+functionDigestPrefix+"');\n"+functions)
 }
 
-func listMigrations() ([]string, error) {
+// ListMigrations returns the names of the migrations that this build has.
+func ListMigrations() ([]string, error) {
 	files, err := sqlFiles.ReadDir("sql/" + migrationDirectory)
 	names := make([]string, len(files))
 	for index, file := range files {

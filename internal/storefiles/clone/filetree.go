@@ -59,10 +59,11 @@ func (l *listing) validate() error {
 	return validateExtents(l.Files, math.MaxInt)
 }
 
-// prepare leaves exactly the listed directories and files, with their sizes. It keeps nothing of an unrelated store, whose blocks all differ.
-func (t *fileTree) prepare(listed *listing) error {
+// prepare leaves exactly the listed directories and files, with their sizes.
+// Unless isResumed, it keeps nothing of an unrelated store, whose blocks all differ.
+func (t *fileTree) prepare(listed *listing, isResumed bool) error {
 	oldControl, _ := t.root.ReadFile(backup.ControlFilePath) // Without it the files are compared.
-	isRelated := len(oldControl) < systemIDBytes || bytes.HasPrefix(listed.Contents[backup.ControlFilePath], oldControl[:systemIDBytes])
+	isRelated := isResumed || len(oldControl) < systemIDBytes || bytes.HasPrefix(listed.Contents[backup.ControlFilePath], oldControl[:systemIDBytes])
 	types := map[string]fs.FileMode{".": fs.ModeDir}
 	for _, path := range listed.Directories {
 		types[path] = fs.ModeDir

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -50,7 +51,7 @@ var getCertificate = sync.OnceValues(func() (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	encoded, err := x509.CreateCertificate(nil, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
+	encoded, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, err
 })
 

@@ -30,6 +30,15 @@ type pageSet []byte
 
 func (s pageSet) contains(page int) bool { return page/8 < len(s) && s[page/8]>>(page%8)&1 != 0 }
 
+// getEnd returns the page that follows the last one in the set.
+func (s pageSet) getEnd() int {
+	end := 8 * len(s)
+	for end > 0 && !s.contains(end-1) {
+		end--
+	}
+	return end
+}
+
 func (s pageSet) add(page int) pageSet {
 	if page/8 >= len(s) {
 		s = append(s, make(pageSet, page/8+1-len(s))...)

@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
 	"slipstream/internal/notify"
+	"slipstream/internal/storefiles/backup"
 )
 
 const (
@@ -87,9 +88,11 @@ func NewReceiver(config Config) *Receiver {
 		defer file.Close()
 		r.progress = decodeProgress(file)
 	}
-	if _, err := os.Stat(r.GetFilesPath()); err != nil && r.progress.Result == nil {
-		r.progress = newProgress()
-	}
+	// A file that somebody has removed or truncated would otherwise be extended with zeros.
+	maps.DeleteFunc(r.progress.Pages, func(path string, pages pageSet) bool {
+		info, err := os.Stat(filepath.Join(r.GetFilesPath(), path))
+		return err != nil || int64(pages.getEnd())*backup.PageBytes > info.Size()
+	})
 	return r
 }
 

@@ -177,10 +177,12 @@ func (s *Source) Serve(ctx context.Context, conn net.Conn, method string, interr
 	if err == nil {
 		return
 	}
-	_ = accepted.send(response{Refusal: asRefusal(err)}, keepAlivePeriod) // The receiver may be gone.
+	refused := asRefusal(err)
 	if store.IsDamaged(err) {
-		run.fail(err)
+		refused.Code = refusedForGood
+		defer run.fail(err)
 	}
+	_ = accepted.send(response{Refusal: refused}, keepAlivePeriod) // The receiver may be gone.
 }
 
 func (l *link) receiveRequest() (received request, _ error) {

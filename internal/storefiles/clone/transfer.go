@@ -54,6 +54,9 @@ func (t *transfer) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := t.saveFetched(); err != nil {
+			return err
+		}
 		maxWALBytes := t.config.maxFinalWALBytes
 		if fetchedBytes >= leastBytes/2 {
 			maxWALBytes, stagnantCount = math.MaxInt64, stagnantCount+1
@@ -69,10 +72,6 @@ func (t *transfer) run(ctx context.Context) error {
 		} else if finished.Listing != nil {
 			return t.fetchWAL(ctx, finished.Listing)
 		}
-		if err := t.saveFetched(); err != nil {
-			return err
-		}
-		crashpoint.Pass(crashpoint.AfterCloneRound)
 	}
 	return newRefusal(refusedForGood, "its pages change faster than they are copied")
 }
@@ -125,7 +124,8 @@ func (t *transfer) prepareFiles(ctx context.Context, listed *listing, totalBytes
 	if err := t.saveProgress(); err != nil {
 		return err
 	}
-	return t.runWithKeepAlive(ctx, func(context.Context) error { return t.files.prepare(listed) })
+	isResumed := len(t.progress.Pages) > 0
+	return t.runWithKeepAlive(ctx, func(context.Context) error { return t.files.prepare(listed, isResumed) })
 }
 
 func (t *transfer) openFiles(ctx context.Context, totalBytes int64) (err error) {

@@ -1,0 +1,2 @@
+// Package clone tests, on real processes, the replicas that seed with the files of a peer.
+package clone
