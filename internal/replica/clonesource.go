@@ -71,6 +71,8 @@ func (n *node) describeCloneSource(ctx context.Context, conn *pgx.Conn) (clone.P
 		return profile, err
 	} else if !isFresh(n.publisher.GetStatus(), maxCloneSourceStaleness) {
 		return profile, errors.New("it is stale")
+	} else if !n.hasPrimaryTypeOIDs() {
+		return profile, errors.New("its types do not have the primary's OIDs")
 	}
 	decision, err := store.ReadProgress(ctx, conn)
 	if err != nil {
