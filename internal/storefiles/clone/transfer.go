@@ -1,6 +1,7 @@
 package clone
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -163,8 +164,7 @@ func (t *transfer) runWithKeepAlive(ctx context.Context, run func(context.Contex
 		case <-time.After(t.config.savePeriod):
 			if err := t.saveFetched(); err != nil {
 				cancel()
-				<-result
-				return err
+				return cmp.Or(err, <-result)
 			}
 		}
 	}
