@@ -116,6 +116,8 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.IntVar(&o.DashboardCount, "dashboards", o.DashboardCount, "how many of them aggregate all shipments")
 	flags.DurationVar(&o.QueryInterval, "query-interval", o.QueryInterval, "time between one client's point or range queries")
 	flags.DurationVar(&o.DashboardInterval, "dashboard-interval", o.DashboardInterval, "time between one dashboard's queries")
+	flags.Float64Var(&o.ReadRate, "read-rate", o.ReadRate, "offered reads per second in the scenario router-faults")
+	flags.IntVar(&o.IdleClientCount, "idle-clients", o.IdleClientCount, "idle clients in the scenario router-cost")
 	flags.BoolVar(&o.LongReader, "long-reader", o.LongReader, "hold one snapshot on the first replica of each system throughout")
 	flags.StringVar(&o.Kill, "kill", o.Kill, "SIGKILL a node at 80% of the rebill and restart it after 1 s: replica, relay, store, or memory for a replica with its files in memory")
 

@@ -105,24 +105,37 @@ func TestScenariosReportTheirFigures(t *testing.T) {
 		replicaCount int
 		figures      []string
 	}{
-		"kill-replica": {1, []string{"longest_refusal_s", "slipstream_max_ms"}},
-		"drain":        {1, []string{"relay_bookings_per_s", "replica_bookings_per_s", "relay_rebill_rows_per_s", "replica_rebill_rows_per_s"}},
-		"reads":        {1, []string{"point_percent_of_store_socket", "fetch_percent_of_primary_tcp", "min_lsn_p99_ms"}},
-		"seeding":      {3, []string{"subscription_s", "seed_from_primary_s", "seed_from_replica_s"}},
+		"kill-replica":      {1, []string{"longest_refusal_s", "slipstream_max_ms"}},
+		"drain":             {1, []string{"relay_bookings_per_s", "replica_bookings_per_s", "relay_rebill_rows_per_s", "replica_rebill_rows_per_s"}},
+		"reads":             {1, []string{"point_percent_of_store_socket", "fetch_percent_of_primary_tcp", "min_lsn_p99_ms"}},
+		routerFaultScenario: {2, []string{"router_reads_per_s", "router_max_ms", "pgbouncer_reads_per_s", "pgbouncer_bookings_per_s"}},
+		routerCostScenario:  {2, []string{"router_1_threads_per_s", "router_4_threads_per_s", "pgbouncer_per_s"}},
+		"seeding":           {3, []string{"subscription_s", "seed_from_primary_s", "seed_from_replica_s"}},
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			var observer Observer
-			if scenario == "reads" { // It fails at any refusal, so its reads have to outlast a pause of the machine.
+			options := newSmallOptions(t, scenario)
+			if options.RouterCount > 0 {
+				for _, program := range []string{"haproxy", "pgbouncer"} {
+					if _, err := findProgram(program); err != nil {
+						t.Skip(err)
+					}
+				}
+				options.ReplicaCount, options.ReadRate, options.IdleClientCount = 2, 100, 5
+			}
+			if scenario == "reads" || scenario == routerCostScenario { // It fails at any refusal, so its reads have to outlast a pause of the machine.
 				observer.OnReady = func(manifest cluster.Manifest) {
 					pgtest.Exec(t, clustertest.Connect(t, manifest.Primary.DSN), "ALTER ROLE CURRENT_USER SET slipstream.wait_timeout = '1min'")
-					pgtest.WaitUntil(t, "the replica has the setting", func() bool {
-						timeout, _ := workload.QueryValue[string](t.Context(), manifest.Replicas[0].DSN, "SHOW slipstream.wait_timeout")
-						return timeout == "1min"
-					})
+					for _, replica := range manifest.Replicas {
+						pgtest.WaitUntil(t, "the replica has the setting", func() bool {
+							timeout, _ := workload.QueryValue[string](t.Context(), replica.DSN, "SHOW slipstream.wait_timeout")
+							return timeout == "1min"
+						})
+					}
 				}
 			}
-			result := runScenario(t, newSmallOptions(t, scenario), observer)
+			result := runScenario(t, options, observer)
 			requireVerified(t, result, expected.replicaCount)
 			for _, name := range expected.figures {
 				if !slices.ContainsFunc(result.Figures, func(figure Figure) bool { return figure.Name == name && figure.Value > 0 }) {

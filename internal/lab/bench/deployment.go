@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/cluster"
+	"slipstream/internal/lab/proxy"
 	"slipstream/internal/lab/workload"
 	"slipstream/internal/postgres"
 )
@@ -42,6 +43,8 @@ type deployment struct {
 	// cluster is nil for an existing deployment.
 	cluster            *cluster.Cluster
 	temporaryDirectory string
+	// relayLink, if set, connects the first replica to its relay.
+	relayLink *proxy.Proxy
 }
 
 // GetTemporaryDirectory returns the parent of a run's default directory: $TMPDIR, or else /var/tmp,
@@ -93,6 +96,11 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 	primarySettings := map[string]string{"max_slot_wal_keep_size": fmt.Sprintf("%dMB", 16<<10+options.Dataset.ShipmentCount*walBytesPerRow>>20)}
 	maps.Copy(primarySettings, options.PrimarySettings)
 
+	if options.Scenario == routerFaultScenario {
+		if r.relayLink, err = proxy.Start(""); err != nil {
+			return err
+		}
+	}
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: options.Directory, Executable: options.Executable, PostgresBinDirectory: options.PostgresBinDirectory,
 		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: options.StoreMedium,
@@ -113,9 +121,10 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 			return workload.Exec(ctx, dsn, "CHECKPOINT")
 		},
 		ConfigureNode: func(config *cluster.NodeConfig) {
-			config.Arguments = options.RelayArguments
-			if config.Role == cluster.RoleReplica {
-				config.Arguments = options.ReplicaArguments
+			config.Arguments = map[cluster.Role][]string{cluster.RoleRelay: options.RelayArguments, cluster.RoleReplica: options.ReplicaArguments}[config.Role]
+			if r.relayLink != nil && config.Role == cluster.RoleReplica && config.Index == 0 {
+				r.relayLink.SetTarget(config.RelayAddresses[0])
+				config.RelayAddresses = []string{r.relayLink.GetAddress()}
 			}
 		},
 	})
@@ -225,6 +234,9 @@ func (r *run) tearDown() error {
 	}
 	if r.cluster != nil {
 		failures = append(failures, r.cluster.Kill(), r.saveLogs())
+	}
+	if r.relayLink != nil {
+		r.relayLink.Close()
 	}
 	if r.temporaryDirectory != "" {
 		failures = append(failures, os.RemoveAll(r.temporaryDirectory))

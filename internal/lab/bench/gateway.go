@@ -161,9 +161,6 @@ func (r *run) measureReadYourWrites(duration time.Duration) error {
 		}
 		latencies = append(latencies, time.Since(startTime))
 	}
-	latency := summarizeDurations(latencies)
-	r.addFigure("min_lsn_p50_ms", latency.P50)
-	r.addFigure("min_lsn_p99_ms", latency.P99)
-	r.addFigure("min_lsn_max_ms", latency.Max)
+	r.addLatencyFigures("min_lsn", summarizeDurations(latencies))
 	return r.ctx.Err()
 }

@@ -94,6 +94,9 @@ type Options struct {
 	DashboardInterval time.Duration `json:"dashboard_interval_ns"`
 	LongReader        bool          `json:"long_reader"`
 	Kill              string        `json:"kill,omitempty"`
+	// ReadRate and IdleClientCount are for the scenarios with a router.
+	ReadRate        float64 `json:"read_rate,omitempty"`
+	IdleClientCount int     `json:"idle_clients,omitempty"`
 
 	// WarmUp precedes the measured time. That lasts at least Duration, and includes Margin before and after each round of rebills.
 	WarmUp         time.Duration `json:"warm_up_ns"`
@@ -117,6 +120,11 @@ const DefaultScenario = "rebill"
 
 // JobScenario is the scenario that measures Options.Job.
 const JobScenario = "jobs"
+
+const (
+	routerFaultScenario = "router-faults"
+	routerCostScenario  = "router-cost"
+)
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
@@ -155,6 +163,12 @@ var Scenarios = []Scenario{
 	{"reads", "the gateway against direct connections, and min_lsn latency at 15,000 bookings/s", func(o *Options) {
 		o.ReplicaCount, o.BookingRate, o.ClientCount, o.Dataset.ShipmentCount = 1, 15_000, 8, 2_000_000
 	}, (*run).measureReads},
+	{routerFaultScenario, "50,000 skewed reads/s through a router and through PgBouncer, under the load of rebill, while replicas fail", func(o *Options) {
+		o.RouterCount, o.ReadRate, o.ClientCount = 1, 50_000, 200
+	}, (*run).measureRouterFaults},
+	{routerCostScenario, "point queries through a router and through PgBouncer, and 19,000 idle clients", func(o *Options) {
+		o.RouterCount, o.IdleClientCount, o.ClientCount, o.Dataset.ShipmentCount = 1, 19_000, 48, 1_000_000
+	}, (*run).measureRouterCost},
 	{"seeding", "seeding 20M rows at 10,000 bookings/s against a subscription's initial copy", func(o *Options) {
 		o.ReplicaCount, o.BookingRate, o.Dataset.ShipmentCount = 0, 10_000, 20_000_000
 	}, (*run).measureSeeding},
@@ -216,14 +230,18 @@ func (o Options) validate() error {
 	require(o.Job == nil || o.RebillCount == 0, "a job runs in place of the rebills: use the scenario %s, or --rebills 0", JobScenario)
 	require(o.Kill == "" || (o.RebillCount > 0 && o.ReplicaCount > 0), "--kill needs a rebill and a replica")
 
-	controlsNodes := slices.Contains([]string{"drain", "reads", "seeding"}, o.Scenario)
+	hasRouter := o.Scenario == routerFaultScenario || o.Scenario == routerCostScenario
+	require(!hasRouter || o.ReplicaCount >= 2 && o.RelayCount == 1 && o.ClientCount > 0, "scenario %s needs at least 2 replicas, 1 relay and a client", o.Scenario)
+	require(o.Scenario != routerFaultScenario || o.ReadRate > 0, "--read-rate is %g, but must be positive", o.ReadRate)
+	require(o.Scenario != routerCostScenario || o.IdleClientCount > 0, "--idle-clients is %d, but must be positive", o.IdleClientCount)
+	controlsNodes := hasRouter || slices.Contains([]string{"drain", "reads", "seeding"}, o.Scenario)
 	require(!controlsNodes || len(o.Peers) == 0, "scenario %s takes no --peers", o.Scenario)
-	require(!controlsNodes || o.Scenario == "seeding" || (o.ReplicaCount == 1 && o.RelayCount == 1), "scenario %s needs 1 replica and 1 relay", o.Scenario)
+	require(!controlsNodes || hasRouter || o.Scenario == "seeding" || (o.ReplicaCount == 1 && o.RelayCount == 1), "scenario %s needs 1 replica and 1 relay", o.Scenario)
 	require(o.Scenario != "seeding" || (o.ReplicaCount == 0 && o.RelayCount > 0), "scenario seeding needs a relay and starts its own replicas")
 	require(o.Scenario != "reads" || o.ClientCount > 0, "scenario reads needs a client")
 	if o.ManifestPath != "" {
 		require(!controlsNodes && o.Kill == "" && len(o.Peers) == 0 && !o.PriorRebill,
-			"with --cluster no node can be started or stopped: --peers, --kill, --prior-rebill and the scenarios drain, reads and seeding are not available")
+			"with --cluster no node can be started or stopped: --peers, --kill, --prior-rebill and the scenarios drain, reads, seeding and router-* are not available")
 	} else {
 		require(len(o.ExternalTargets) == 0, "--target needs --cluster")
 		require(controlsNodes || o.ReplicaCount+len(o.Peers)*o.PeerReplicaCount > 0, "nothing to measure: set --replicas or --peers")

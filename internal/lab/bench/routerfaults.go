@@ -1,0 +1,126 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
+)
+
+// measureRouterFaults reads at a fixed rate through a router, and then through PgBouncer with HAProxy. Each runs
+// under the bookings and one round of rebills, while the replicas fail in turn.
+func (r *run) measureRouterFaults() error {
+	pooler, stopPooler, err := r.startPooler()
+	if err != nil {
+		return err
+	}
+	defer stopPooler()
+	for _, endpoint := range []endpoint{r.getRouterEndpoint(), pooler} {
+		r.logger.Info("reading while replicas fail", "endpoint", endpoint.name, "rate", r.options.ReadRate)
+		if err := r.readDuringFaults(endpoint); err != nil {
+			return fmt.Errorf("reads through %s: %w", endpoint.name, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) readDuringFaults(endpoint endpoint) error {
+	var isMeasuring atomic.Bool
+	var committed atomic.Int64
+	recorder := newReadRecorder(&isMeasuring)
+	stopBookings := startBackground(r.ctx, func(ctx context.Context) error {
+		return r.workload.RunBookings(ctx, r.writerDSN, workload.Bookings{Rate: r.options.BookingRate, Committed: &committed})
+	})
+	stopReads := startBackground(r.ctx, func(ctx context.Context) error {
+		r.runScheduledReads(ctx, endpoint, recorder)
+		return nil
+	})
+	notify.Sleep(r.ctx, r.options.WarmUp)
+	startTime, startCount := time.Now(), committed.Load()
+	isMeasuring.Store(true)
+	group, ctx := errgroup.WithContext(r.ctx)
+	group.Go(func() error { return r.runRebills(ctx, new(atomic.Int64)) })
+	group.Go(func() error { return r.injectReplicaFaults(ctx) })
+	err := group.Wait()
+	isMeasuring.Store(false)
+	seconds, bookingCount := time.Since(startTime).Seconds(), committed.Load()-startCount
+	if err := errors.Join(err, stopReads(), stopBookings()); err != nil {
+		return err
+	}
+	reads := recorder.summarize()[readPoint]
+	if reads.ErrorCount > 0 {
+		r.logger.Warn("reads failed", "endpoint", endpoint.name, "first_error", reads.FirstError)
+	}
+	r.addFigure(endpoint.name+"_bookings_per_s", float64(bookingCount)/seconds)
+	r.addFigure(endpoint.name+"_reads_per_s", float64(reads.Latency.Count)/seconds)
+	r.addFigure(endpoint.name+"_errors", float64(reads.ErrorCount))
+	r.addLatencyFigures(endpoint.name, reads.Latency)
+	return nil
+}
+
+// runScheduledReads runs Options.ClientCount clients for each replica until ctx ends. A read's latency counts from its scheduled time.
+func (r *run) runScheduledReads(ctx context.Context, endpoint endpoint, recorder *readRecorder) {
+	clientCount := r.options.ClientCount * r.options.ReplicaCount
+	interval := time.Duration(float64(clientCount) / r.options.ReadRate * float64(time.Second))
+	var clients sync.WaitGroup
+	for index := range clientCount {
+		clients.Go(func() {
+			client, random := &session{dsn: endpoint.dsn}, r.workload.NewRandom(uint64(index))
+			defer client.close()
+			_ = client.connect(ctx) // The first read reports a failure.
+			for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); notify.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
+				_, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error { return r.workload.ReadCustomer(ctx, conn, random) })
+				if errors.Is(err, workload.ErrWrongAnswer) {
+					r.addFailure("%s: %v", endpoint.name, err)
+				}
+				if ctx.Err() == nil {
+					recorder.record(readPoint, time.Since(next), err)
+				}
+			}
+		})
+	}
+	clients.Wait()
+}
+
+// injectReplicaFaults kills, pauses, cuts off and restarts one replica after another. Each is fresh again before the next fault.
+func (r *run) injectReplicaFaults(ctx context.Context) error {
+	replicas, duration := r.cluster.Replicas, r.options.Duration/6
+	for index, fault := range []struct{ begin, end func(*cluster.Node) error }{
+		{func(*cluster.Node) error { r.relayLink.Cut(); return nil }, func(*cluster.Node) error { r.relayLink.Heal(false); return nil }},
+		{func(node *cluster.Node) error { node.Kill(); return nil }, (*cluster.Node).Start},
+		{func(node *cluster.Node) error { return node.Signal(syscall.SIGSTOP) }, func(node *cluster.Node) error { return node.Signal(syscall.SIGCONT) }},
+		{(*cluster.Node).Stop, (*cluster.Node).Start},
+	} {
+		node := replicas[index%len(replicas)]
+		if err := fault.begin(node); err != nil {
+			return err
+		}
+		notify.Sleep(ctx, duration)
+		if err := fault.end(node); err != nil {
+			return err
+		}
+		target := r.targets[slices.Index(replicas, node)]
+		if err := r.waitUntilCaughtUp(ctx, r.options.CatchUpTimeout, target); err != nil {
+			return err
+		}
+		notify.Sleep(ctx, duration/2)
+	}
+	return ctx.Err()
+}
+
+func (r *run) addLatencyFigures(prefix string, latency Distribution) {
+	r.addFigure(prefix+"_p50_ms", latency.P50)
+	r.addFigure(prefix+"_p99_ms", latency.P99)
+	r.addFigure(prefix+"_max_ms", latency.Max)
+}
