@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -132,13 +131,19 @@ func (r *run) startProgram(ctx context.Context, config, name string, arguments .
 	if err != nil {
 		return 0, nil, err
 	}
-	configFile, configErr := os.OpenFile(filepath.Join(r.cluster.Directory, name+".conf"), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	defer configFile.Close()
-	logFile, logErr := os.Create(filepath.Join(r.cluster.Directory, "logs", name+".log"))
-	defer logFile.Close()
-	if _, err = configFile.WriteString(config); errors.Join(configErr, logErr, err) != nil {
-		return 0, nil, errors.Join(configErr, logErr, err)
+	configFile, err := os.OpenFile(filepath.Join(r.cluster.Directory, name+".conf"), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return 0, nil, err
 	}
+	defer configFile.Close()
+	if _, err := configFile.WriteString(config); err != nil {
+		return 0, nil, err
+	}
+	logFile, err := os.Create(filepath.Join(r.cluster.Directory, "logs", name+".log"))
+	if err != nil {
+		return 0, nil, err
+	}
+	defer logFile.Close()
 	command := exec.CommandContext(ctx, program, append(arguments, "/proc/self/fd/3")...) // The other user cannot enter the directory.
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{configFile}
 	if command.SysProcAttr = (&syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}); os.Geteuid() == 0 {
