@@ -111,6 +111,7 @@ func TestScenariosReportTheirFigures(t *testing.T) {
 		routerFaultScenario: {2, []string{"router_reads_per_s", "router_max_ms", "pgbouncer_reads_per_s", "pgbouncer_bookings_per_s"}},
 		routerCostScenario:  {2, []string{"router_1_threads_per_s", "router_4_threads_per_s", "pgbouncer_per_s"}},
 		"seeding":           {3, []string{"subscription_s", "seed_from_primary_s", "seed_from_replica_s"}},
+		"cloning":           {2, []string{"base_backup_s", "clone_s", "peer_max_staleness_s"}},
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

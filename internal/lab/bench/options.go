@@ -172,6 +172,9 @@ var Scenarios = []Scenario{
 	{"seeding", "seeding 20M rows at 10,000 bookings/s against a subscription's initial copy", func(o *Options) {
 		o.ReplicaCount, o.BookingRate, o.Dataset.ShipmentCount = 0, 10_000, 20_000_000
 	}, (*run).measureSeeding},
+	{"cloning", "a clone of a replica with 20M rows at 10,000 bookings/s against a standby from pg_basebackup", func(o *Options) {
+		o.ReplicaCount, o.BookingRate, o.Dataset.ShipmentCount = 1, 10_000, 20_000_000
+	}, (*run).measureCloning},
 }
 
 func findScenario(name string) (Scenario, error) {
@@ -234,14 +237,14 @@ func (o Options) validate() error {
 	require(!hasRouter || o.ReplicaCount >= 2 && o.RelayCount == 1 && o.ClientCount > 0, "scenario %s needs at least 2 replicas, 1 relay and a client", o.Scenario)
 	require(o.Scenario != routerFaultScenario || o.ReadRate > 0, "--read-rate is %g, but must be positive", o.ReadRate)
 	require(o.Scenario != routerCostScenario || o.IdleClientCount > 0, "--idle-clients is %d, but must be positive", o.IdleClientCount)
-	controlsNodes := hasRouter || slices.Contains([]string{"drain", "reads", "seeding"}, o.Scenario)
+	controlsNodes := hasRouter || slices.Contains([]string{"drain", "reads", "seeding", "cloning"}, o.Scenario)
 	require(!controlsNodes || len(o.Peers) == 0, "scenario %s takes no --peers", o.Scenario)
 	require(!controlsNodes || hasRouter || o.Scenario == "seeding" || (o.ReplicaCount == 1 && o.RelayCount == 1), "scenario %s needs 1 replica and 1 relay", o.Scenario)
 	require(o.Scenario != "seeding" || (o.ReplicaCount == 0 && o.RelayCount > 0), "scenario seeding needs a relay and starts its own replicas")
 	require(o.Scenario != "reads" || o.ClientCount > 0, "scenario reads needs a client")
 	if o.ManifestPath != "" {
 		require(!controlsNodes && o.Kill == "" && len(o.Peers) == 0 && !o.PriorRebill,
-			"with --cluster no node can be started or stopped: --peers, --kill, --prior-rebill and the scenarios drain, reads, seeding and router-* are not available")
+			"with --cluster no node can be started or stopped: --peers, --kill, --prior-rebill and the scenarios drain, reads, cloning, seeding and router-* are not available")
 	} else {
 		require(len(o.ExternalTargets) == 0, "--target needs --cluster")
 		require(controlsNodes || o.ReplicaCount+len(o.Peers)*o.PeerReplicaCount > 0, "nothing to measure: set --replicas or --peers")
