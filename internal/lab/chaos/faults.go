@@ -36,6 +36,7 @@ type faultKind struct {
 	needsTmpfs   bool
 	needsMemory  bool
 	needsStandby bool
+	needsPeers   bool
 	// crashesStore marks the kinds that the replica itself must overcome, as a stall.
 	crashesStore bool
 	// needsFreight marks the kinds that only large batches reach.
@@ -79,7 +80,7 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-failover", role: rolePrimary, inject: failOver, needsStandby: true, losesData: true},
 	{name: "primary-restore", role: rolePrimary, inject: restorePrimary, needsStandby: true, losesData: true},
 	{name: "primary-return", role: rolePrimary, inject: returnFormerPrimary, needsStandby: true, isExclusive: true},
-}, listCrashPointFaults(), listMemoryFaults(), routerFaultKinds)
+}, listCrashPointFaults(), listCloneFaults(), listMemoryFaults(), routerFaultKinds)
 
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{
@@ -193,6 +194,10 @@ func partitionNode(i *injection) error {
 func emptyDisk(i *injection) error {
 	err := i.killWithMemory()
 	i.deployment.saveStoreLog(i.node)
+	if environment := i.node.Environment; i.node.Role == cluster.RoleReplica && i.node.Index%2 == 1 { // The others clone a peer.
+		i.node.Environment = append(slices.Clone(environment), "SLIPSTREAM_SEED_METHOD=logical")
+		defer func() { i.node.Environment = environment }()
+	}
 	return errors.Join(err, emptyDirectory(i.node.DataDirectory), i.node.Start())
 }
 
@@ -282,10 +287,15 @@ func crashAt(i *injection, point string, count int, killStore func() error) erro
 // runUntilCrash restarts a replica so that it kills itself when it passes point for the count-th time.
 // It then calls killStore half of the time.
 func (i *injection) runUntilCrash(point string, count int, killStore func() error) error {
+	return errors.Join(i.kill(false), i.startUntilCrash(point, count, killStore))
+}
+
+// startUntilCrash is runUntilCrash for a replica that is not running.
+func (i *injection) startUntilCrash(point string, count int, killStore func() error) error {
 	environment := i.node.Environment
 	i.fault.Detail = fmt.Sprintf("%s:%d", point, count)
 	i.node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+i.fault.Detail)
-	err := errors.Join(i.kill(false), i.node.Start())
+	err := i.node.Start()
 	i.node.Environment = environment
 	select {
 	case <-i.node.Exited():

@@ -49,13 +49,14 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		for index := range faultKinds {
 			kind := &faultKinds[index]
 			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == storefiles.Memory || !kind.needsMemory) &&
+				(options.ReplicaCount >= minCloneReplicaCount || !kind.needsPeers) &&
 				(options.HasStandby || !kind.needsStandby) && (options.RouterCount > 0 || kind.role != cluster.RoleRouter)
 			if matches, _ := path.Match(pattern, kind.name); matches && isPossible {
 				selected = append(selected, kind)
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, the faults of routers need --routers, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, the faults of routers need --routers, the crashes of clones need 3 replicas, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil
