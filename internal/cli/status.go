@@ -221,8 +221,12 @@ func listRouterNotes(status admin.RouterStatus) []string {
 }
 
 func formatProgress(progress *admin.SeedProgress) string {
-	return fmt.Sprintf("from %s: %s, %s of %s, %d rows, time remaining %s", cmp.Or(progress.Source, "a source not yet chosen"), cmp.Or(progress.Phase, "waiting"),
-		formatBytes(progress.CopiedBytes), formatBytes(progress.TotalBytes), progress.CopiedRows, formatSeconds(progress.RemainingSeconds, time.Second))
+	var rows string
+	if progress.CopiedRows > 0 { // A clone counts none.
+		rows = fmt.Sprintf(", %d rows", progress.CopiedRows)
+	}
+	return fmt.Sprintf("from %s: %s, %s of %s%s, time remaining %s", cmp.Or(progress.Source, "a source not yet chosen"), cmp.Or(progress.Phase, "waiting"),
+		formatBytes(progress.CopiedBytes), formatBytes(progress.TotalBytes), rows, formatSeconds(progress.RemainingSeconds, time.Second))
 }
 
 func appendItemNotes[T any](notes []string, items []T, format func(T) string) []string {

@@ -26,6 +26,8 @@ const (
 	cloneLagThreshold = 500 * time.Millisecond
 	// maxCloneWALBytes lasts minutes at the full load.
 	maxCloneWALBytes = 8 << 30
+	// maxImmediateRedoTime is exceeded only on a disk that is too slow for the store's usual checkpoints.
+	maxImmediateRedoTime = 5 * time.Second
 	// defaultWALSegmentBytes is PostgreSQL's.
 	defaultWALSegmentBytes = 16 << 20
 )
@@ -56,6 +58,7 @@ func (n *node) serveClones(ctx context.Context, conn *pgx.Conn, database string,
 			status := engine.GetStatus() // Without a backlog the cause is the relay or the primary.
 			return status.Committed < status.Received
 		},
+		IsCheckpointCostly: func() bool { return time.Duration(n.estimatedRedoTime.Load()) > maxImmediateRedoTime },
 		GetMaxWALBytes: func() int64 {
 			if medium := n.medium.GetStatus(); medium.LimitBytes > 0 {
 				return min(maxCloneWALBytes, (medium.LimitBytes-medium.FileBytes)/4, datadir.MeasureFreeSpace(n.server.DataDirectory())/4)

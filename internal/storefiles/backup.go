@@ -54,7 +54,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot($1::name, true, true)", fmt.Sprint("slipstream_image_", conn.PgConn().PID())); err != nil {
 		return err
 	}
-	running, err := backup.Start(ctx, conn, m.files.path, m.server.Installation().MajorVersion, writer)
+	running, err := backup.Start(ctx, conn, m.files.path, m.server.Installation().MajorVersion, true, writer)
 	if err != nil {
 		return err
 	}

@@ -149,7 +149,7 @@ func TestCloneContinuesAfterACrashAtEachStep(t *testing.T) {
 	}
 }
 
-func TestReplicasCloneAcrossMediaAndOneAtATime(t *testing.T) {
+func TestReplicasCloneAcrossMedia(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{
 		StoreMedium: storefiles.Memory, ReplicaArguments: []string{"--store-memory-dir", testsupport.NewTmpfsDirectory(t)},

@@ -25,14 +25,14 @@ type Backup struct {
 	directory, firstSegment, stopFunction string
 }
 
-// Start begins a backup of the server in directory, and adds the data files to list.
-func Start(ctx context.Context, conn *pgx.Conn, directory string, majorVersion int, list FileList) (*Backup, error) {
-	b, startFunction := &Backup{conn: conn, directory: directory, stopFunction: "pg_backup_stop(false)"}, "pg_backup_start('slipstream', true)"
+// Start begins a backup of the server in directory, and adds the data files to list. It waits for a checkpoint, which is paced unless isImmediate.
+func Start(ctx context.Context, conn *pgx.Conn, directory string, majorVersion int, isImmediate bool, list FileList) (*Backup, error) {
+	b, startFunction := &Backup{conn: conn, directory: directory, stopFunction: "pg_backup_stop(false)"}, "pg_backup_start('slipstream', $1::boolean)"
 	if majorVersion < 15 {
-		startFunction, b.stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
+		startFunction, b.stopFunction = "pg_start_backup('slipstream', $1::boolean, false)", "pg_stop_backup(false, false)"
 	}
 	// All types are exact, because users' implicit casts make others ambiguous.
-	if err := conn.QueryRow(ctx, "SELECT lsn - '0/0'::pg_lsn, pg_walfile_name(lsn) FROM "+startFunction+" lsn").
+	if err := conn.QueryRow(ctx, "SELECT lsn - '0/0'::pg_lsn, pg_walfile_name(lsn) FROM "+startFunction+" lsn", isImmediate).
 		Scan((*uint64)(&b.StartLSN), &b.firstSegment); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package clone
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -161,9 +163,20 @@ func TestBothSidesNeedTheToken(t *testing.T) {
 		expectUnavailable(t, newReceiver(t.TempDir(), address, test.receiverToken, nil), test.expectedReason)
 	}
 
+	// Behind a local proxy, any client has a socket of a trusted account.
+	conn, err := net.Dial("tcp", serveSource(t, &Source{GetToken: func() string { return "" }, Logger: slog.New(slog.DiscardHandler)}))
+	testsupport.RequireNoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(pgwire.EncodeStartup(map[string]string{OptionName: withoutToken}))
+	testsupport.RequireNoError(t, errors.Join(err, readVerdict(conn), binary.Read(conn, binary.BigEndian, &localTokenAddress{})))
+	encrypted := tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+	if err := errors.Join(sendProof(encrypted, "", "receiver"), readVerdict(encrypted)); err == nil || !strings.Contains(err.Error(), "it denies access") {
+		t.Errorf("the handshake without the local token returned %v", err)
+	}
+
 	// A gateway of the previous release answers with an error message.
 	accepted, dialed := testsupport.OpenTCPPair(t)
-	_, err := accepted.Write(pgwire.AppendMessage(nil, 'E'))
+	_, err = accepted.Write(pgwire.AppendMessage(nil, 'E'))
 	testsupport.RequireNoError(t, err)
 	if _, err := authenticateSource(dialed, testToken); err == nil || !strings.Contains(err.Error(), "serves no clones") {
 		t.Errorf("the handshake with an earlier release returned %v", err)

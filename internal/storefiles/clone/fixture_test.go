@@ -101,7 +101,8 @@ func (f *fixture) start() {
 	go func() {
 		result <- f.source.Run(ctx, conn, SourceStore{
 			Server: f.server.Server, Database: "postgres", Guard: f.guard, GetMaxWALBytes: f.maxWALBytes.Load,
-			Describe: func(context.Context, *pgx.Conn) (Profile, error) { return Profile{}, nil },
+			IsCheckpointCostly: func() bool { return false },
+			Describe:           func(context.Context, *pgx.Conn) (Profile, error) { return Profile{}, nil },
 			WaitUntilCommitted: func(ctx context.Context, _ change.Position) error {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()

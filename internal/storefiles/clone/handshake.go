@@ -8,22 +8,29 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"slipstream/internal/pgwire"
 	"slipstream/internal/relay"
 )
 
 // A receiver connects to the peer's gateway, so a clone needs no further port. The files hold every row and password verifier,
-// as a relay's log does, so they need the relay's token. With a token, the connection uses TLS 1.3, and each side proves that it
+// as a relay's log does, so they need the relay's token. The connection uses TLS 1.3, and each side proves that it
 // knows the token by an HMAC of the session's exported key. That authenticates the source too, although the relay names it by an
 // IP address that its certificate need not have, and the token is never sent. The receiver proves it first, so that a stranger
-// learns nothing from a source. Without a token, both sides must be on one machine, under one account or root.
+// learns nothing from a source.
+//
+// Without a token, both sides must be on one machine and under one account, as for a relay. The owner of the client's socket does
+// not prove that, because a gateway can be behind a proxy. So the source names a file of its process, whose content is the token.
 
 // OptionName is the protocol option in the startup message with which a receiver addresses a gateway.
 const OptionName = "_pq_.slipstream_clone"
@@ -86,6 +93,56 @@ func checkProof(conn *tls.Conn, token, role string) error {
 	return err
 }
 
+// localToken is a random token in a memfd, which only this account and root can open through /proc.
+type localToken struct {
+	value string
+	file  *os.File
+}
+
+// localTokenAddress is what a source sends to locate its localToken.
+type localTokenAddress struct{ ProcessID, Descriptor uint32 }
+
+const localTokenBytes = 26 // the length of rand.Text
+
+var getLocalToken = sync.OnceValues(func() (localToken, error) {
+	descriptor, err := unix.MemfdCreate("slipstream-clone-token", unix.MFD_CLOEXEC)
+	if err != nil {
+		return localToken{}, os.NewSyscallError("memfd_create", err)
+	}
+	token := localToken{rand.Text()[:localTokenBytes], os.NewFile(uintptr(descriptor), "the local token")}
+	_, err = token.file.WriteString(token.value)
+	return token, err
+})
+
+func offerLocalToken(conn net.Conn) (string, error) {
+	token, err := getLocalToken()
+	if err != nil {
+		return "", err
+	}
+	return token.value, binary.Write(conn, binary.BigEndian, localTokenAddress{uint32(os.Getpid()), uint32(token.file.Fd())})
+}
+
+func readLocalToken(conn net.Conn) (string, error) {
+	var address localTokenAddress
+	if err := binary.Read(conn, binary.BigEndian, &address); err != nil {
+		return "", err
+	}
+	errRemote := newRefusal(refusedForGood, "it runs on another machine or account, and this replica has no --relay-token-file")
+	if relay.AuthenticateClient(conn, "", "") != nil {
+		return "", errRemote
+	}
+	file, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", address.ProcessID, address.Descriptor), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return "", errRemote
+	}
+	defer file.Close()
+	token := make([]byte, localTokenBytes)
+	if _, err := file.ReadAt(token, 0); err != nil {
+		return "", errRemote
+	}
+	return string(token), nil
+}
+
 // sendVerdict returns reason, if there is one.
 func sendVerdict(conn net.Conn, reason error) error {
 	verdict := []byte{accepted}
@@ -115,14 +172,18 @@ func acceptLink(conn net.Conn, method, token string) (*link, error) {
 	} else if token == "" {
 		err = relay.AuthenticateClient(conn, "", "")
 	}
-	if err := sendVerdict(conn, err); err != nil || token == "" {
-		return newLink(conn), err
+	if err = sendVerdict(conn, err); err == nil && token == "" {
+		token, err = offerLocalToken(conn)
+	}
+	if err != nil {
+		return nil, err
 	}
 	certificate, err := getCertificate()
 	if err != nil {
 		return nil, err
 	}
-	encrypted := tls.Server(conn, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
+	encrypted := tls.Server(conn, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true})
 	if err := sendVerdict(encrypted, checkProof(encrypted, token, "receiver")); err != nil {
 		return nil, err
 	}
@@ -148,14 +209,12 @@ func authenticateSource(conn net.Conn, token string) (net.Conn, error) {
 	if _, err := conn.Write(pgwire.EncodeStartup(map[string]string{OptionName: selectMethod(token)})); err != nil {
 		return nil, err
 	}
-	if err := readVerdict(conn); err != nil {
-		return nil, err
+	err := readVerdict(conn)
+	if err == nil && token == "" {
+		token, err = readLocalToken(conn)
 	}
-	if token == "" {
-		if relay.AuthenticateClient(conn, "", "") != nil {
-			return nil, newRefusal(refusedForGood, "it runs on another machine or account, and this replica has no --relay-token-file")
-		}
-		return conn, nil
+	if err != nil {
+		return nil, err
 	}
 	encrypted := tls.Client(conn, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}) // checkProof verifies the source.
 	if err := sendProof(encrypted, token, "receiver"); err != nil {

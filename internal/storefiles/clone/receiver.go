@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ const (
 	// minSourceWait is the least time for which a receiver waits for a source that has failed. It is longer if the transfer has taken longer.
 	minSourceWait = 10 * time.Second
 	// maxFailureCount is the number of a source's failures, without progress between them, after which it is given up.
-	maxFailureCount = 4
+	maxFailureCount = 8
 	// maxListedReasons bounds the length of the error that wraps ErrUnavailable.
 	maxListedReasons = 3
 )
@@ -65,10 +66,11 @@ type Receiver struct {
 	savedCursor cursor
 	// failures has the latest reason why each peer has not supplied the clone.
 	failures map[string]*refusal
-	// failureCount counts the failed transfers since one that made progress, and interruptionTime is when the latest ended.
-	failureCount     int
-	interruptionTime time.Time
-	hasTakenOldFiles bool
+	// failureCount counts the failed transfers since the one that left leastMissingBytes. The latest ended at interruptionTime.
+	failureCount      int
+	leastMissingBytes int64
+	interruptionTime  time.Time
+	hasTakenOldFiles  bool
 
 	mutex  sync.Mutex
 	status admin.SeedProgress
@@ -82,7 +84,8 @@ type Receiver struct {
 // NewReceiver continues the clone in config.Directory, if there is one.
 func NewReceiver(config Config) *Receiver {
 	config.savePeriod, config.maxFinalWALBytes = cmp.Or(config.savePeriod, savePeriod), cmp.Or(config.maxFinalWALBytes, maxFinalWALBytes)
-	r := &Receiver{config: config, progress: newProgress(), failures: map[string]*refusal{}, interruptionTime: time.Now()}
+	r := &Receiver{config: config, progress: newProgress(), failures: map[string]*refusal{}, interruptionTime: time.Now(),
+		leastMissingBytes: math.MaxInt64}
 	r.status.Phase = "looking for a peer"
 	if file, err := os.Open(filepath.Join(config.Directory, progressFileName)); err == nil {
 		defer file.Close()
@@ -236,7 +239,7 @@ func (r *Receiver) fetchFrom(ctx context.Context, peer string) error {
 		r.savedCursor = cursor{}
 	}
 	if peer != r.progress.Peer {
-		r.failureCount = 0
+		r.failureCount, r.leastMissingBytes = 0, math.MaxInt64
 	}
 	r.progress.Peer = peer
 	r.config.Logger.Info("seeding", "source", "peer "+peer, "method", "clone", "resumed", opened.IsResumable)
@@ -250,8 +253,9 @@ func (r *Receiver) fetchFrom(ctx context.Context, peer string) error {
 		return err
 	}
 	r.config.Logger.Warn("the clone was interrupted", "peer", peer, "reason", err)
-	if r.failureCount++; opened.IsResumable && running.hasSavedPages {
-		r.failureCount = 0
+	status := r.GetStatus()
+	if r.failureCount++; status.TotalBytes > 0 && status.TotalBytes-status.CopiedBytes < r.leastMissingBytes-blockBytes {
+		r.failureCount, r.leastMissingBytes = 0, status.TotalBytes-status.CopiedBytes
 	}
 	if failure, isRefusal := errors.AsType[*refusal](err); isRefusal && r.failureCount >= maxFailureCount {
 		return newRefusal(refusedForGood, "%v", failure)

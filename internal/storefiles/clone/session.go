@@ -168,7 +168,7 @@ func (s *session) startRound(files *listing) (_ change.Position, err error) {
 			return 0, err
 		}
 	}
-	if s.round, err = backup.Start(s.ctx, s.conn, s.Server.DataDirectory(), s.wal.format.MajorVersion, files); err != nil {
+	if s.round, err = backup.Start(s.ctx, s.conn, s.Server.DataDirectory(), s.wal.format.MajorVersion, !s.IsCheckpointCostly(), files); err != nil {
 		return 0, err
 	}
 	s.isPinned, s.isStopped = true, false

@@ -47,6 +47,8 @@ type SourceStore struct {
 	WaitUntilCommitted func(context.Context, change.Position) error
 	// IsLagging reports whether apply needs the resources that a clone uses.
 	IsLagging func() bool
+	// IsCheckpointCostly reports whether an immediate checkpoint would saturate the disk for long.
+	IsCheckpointCostly func() bool
 	// GetMaxWALBytes returns the most WAL that the store may keep for a clone.
 	GetMaxWALBytes func() int64
 }

@@ -39,8 +39,7 @@ type transfer struct {
 	source        Profile
 	files         *fileTree
 	// saveTime is the end of progress.Duration.
-	saveTime      time.Time
-	hasSavedPages bool
+	saveTime time.Time
 
 	fetchedMutex sync.Mutex
 	// fetched has the extents that have been written since the progress was saved.
@@ -198,7 +197,7 @@ func (t *transfer) saveFetched() error {
 		t.progress.addFetched(part)
 	}
 	now := time.Now()
-	t.progress.Duration, t.saveTime, t.hasSavedPages = t.progress.Duration+now.Sub(t.saveTime), now, t.hasSavedPages || len(fetched) > 0
+	t.progress.Duration, t.saveTime = t.progress.Duration+now.Sub(t.saveTime), now
 	if _, err := os.Stat(t.config.Directory); err != nil {
 		return nil // The source has not been admitted yet.
 	}
