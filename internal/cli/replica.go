@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
+	"slipstream/internal/seed"
 )
 
 // maxConnectionLimit bounds --max-connections. Each session is a process of the store.
@@ -44,6 +45,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
 	flags.Var((*countValue)(&config.MaxConnections), "max-connections", "maximum number of sessions; superusers of the primary get 3 more")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
+	flags.DurationVar(&config.CopySnapshotAge, "copy-snapshot-age", seed.DefaultMaxSnapshotAge, "time after which a seed or a table copy continues on a new snapshot of its source, so that vacuum can proceed there")
 	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	addMediumFlags(flags, &config.Medium)

@@ -58,6 +58,18 @@ const (
 	AfterCloneRecovery Point = "after-clone-recovery"
 )
 
+// The steps of a seed and of a table copy.
+const (
+	AfterRange        Point = "after-range"
+	BeforeCopyRecord  Point = "before-copy-record"
+	AfterCopyRecord   Point = "after-copy-record"
+	MidRepair         Point = "mid-repair"
+	AfterIndexBuild   Point = "after-index-build"
+	BeforeSeedInstall Point = "before-seed-install"
+	AfterSeedInstall  Point = "after-seed-install"
+	BeforeJoin        Point = "before-join"
+)
+
 var (
 	armedPoint      Point
 	remainingPasses atomic.Int64

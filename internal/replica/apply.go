@@ -45,6 +45,9 @@ const (
 // runApply applies the log to the running store and copies tables, until something fails.
 // A rejected row ends only the engine, so that it does not cost the copies and catch-ups of other tables.
 func (s *supervisor) runApply(ctx context.Context, database string, descriptionEnd change.Position) error {
+	if err := s.discardPartialSeed(); err != nil {
+		return err
+	}
 	copier := s.newSynchronizer(database)
 	defer copier.Close()
 	group, ctx := errgroup.WithContext(ctx)
@@ -89,8 +92,12 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	defer log.Close()
 	replayEnd := s.medium.GetReplayEnd()
 	subscription, publisher := log.Subscription, &replayPublisher{s.publisher, start.Position, max(replayEnd, descriptionEnd)}
+	var joiner *tablesync.SeedJoiner
+	engineLog, enginePublisher := apply.Log(log), apply.Publisher(publisher)
 	if start.Position < descriptionEnd {
-		s.publisher.Withdraw(fmt.Sprintf("the replica is applying the schema changes that were committed during its seed, through %s", descriptionEnd))
+		s.publisher.Withdraw(fmt.Sprintf("the replica is applying the changes that were committed during its seed, through %s", descriptionEnd))
+		joiner = tablesync.NewSeedJoiner(log, publisher, start.Position)
+		engineLog, enginePublisher = joiner, joiner
 	}
 	var cpu cpuMonitor
 	var flushes flushTimer
@@ -109,6 +116,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 			"write base images": func(conn *pgx.Conn) error {
 				return s.medium.WriteImages(ctx, conn, &s.counters.Changes, s.fileGuard.VerifyFiles)
 			},
+			"join the seed's later tables":            func(conn *pgx.Conn) error { return joiner.Run(ctx, conn, engine, s.logger) },
 			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.WatchTableStates(ctx, conn) },
 			"follow the relay's source":               func(conn *pgx.Conn) error { return s.followRelaySource(ctx, conn, engine) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
@@ -125,7 +133,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 		copier.SetEngine(engine)
 	}
 	engine = apply.New(apply.Config{
-		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
+		Store: applyStore, Log: engineLog, Publisher: enginePublisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.AcceptBacklog, ReplayEnd: replayEnd,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),

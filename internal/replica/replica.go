@@ -69,6 +69,8 @@ type Config struct {
 	QueueBytes                        int64
 	// ParallelRows and SegmentRows are ParallelChanges and SegmentChanges of apply.Config.
 	ParallelRows, SegmentRows int
+	// CopySnapshotAge is seed.Config.MaxSnapshotAge.
+	CopySnapshotAge time.Duration
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Medium        storefiles.Config

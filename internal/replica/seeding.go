@@ -3,13 +3,16 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply/commit"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/datadir"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed"
@@ -32,23 +35,24 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 		return err
 	}
 	s.fileGuard = integrity.New(s.server, s.getSizeRecordPath())
-	if isCloned, err := s.cloneStore(ctx); isCloned || err != nil {
+	partial, err := s.startPartialStore(ctx)
+	if err != nil {
 		return err
-	}
-	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
-		return err
-	}
-	if err := s.startEmptyStore(ctx, s.server); err != nil {
-		return err
-	}
-	// The server's checkpoints cover every later file.
-	if err := s.server.Sync(ctx); err != nil {
-		return err
+	} else if partial == nil {
+		if isCloned, err := s.cloneStore(ctx); isCloned || err != nil {
+			return err
+		}
+		if err := s.initializeStore(ctx); err != nil {
+			return err
+		}
 	}
 	var result seed.Result
-	if err := s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.fillStore(ctx, &result) }); err != nil {
-		return err
+	if err := s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.fillStore(ctx, partial, &result) }); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return errors.Join(err, s.recordSeedFailure(err))
 	}
+	crashpoint.Pass(crashpoint.AfterSeedInstall)
 	if err := s.server.OverrideSettings(nil); err != nil {
 		return err
 	}
@@ -58,18 +62,38 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.saveSeed(ctx, result) })
 }
 
-func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
+func (s *supervisor) initializeStore(ctx context.Context) error {
+	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
+		return err
+	}
+	if err := s.startEmptyStore(ctx, s.server); err != nil {
+		return err
+	}
+	// The server's checkpoints cover every later file.
+	return s.server.Sync(ctx)
+}
+
+// fillStore resumes partial, unless that is nil.
+func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result *seed.Result) error {
 	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a relay at %v", s.seedCause, s.config.RelayAddresses))
 	hold, err := relay.Hold(ctx, s.newRelayConfig())
 	if err != nil {
 		return err
 	}
 	s.hold = hold
-	s.retainer.SetPosition(hold.CompleteFrom)
 	s.relaySource.record(hold.IsSourceWAL)
+	config := s.newSeedConfig()
+	if partial == nil {
+		s.retainer.SetPosition(hold.CompleteFrom)
+	} else {
+		s.retainer.SetPosition(partial.Position)
+		if err := s.confirmPartialSeed(ctx, partial); err != nil {
+			return err
+		}
+		config.Resume = &partial.State
+	}
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 
-	config := s.newSeedConfig()
 	config.ListPeers = func(ctx context.Context) []string { return s.listPeers(ctx, hold.History) }
 	config.MinimumPosition = hold.CompleteFrom
 	if hold.History == s.history {
@@ -86,6 +110,8 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 		heartbeat = s.requestSeedHeartbeat(ctx, snapshot, cancel)
 		return checkSameDatabase(snapshot.History, hold.History)
 	}
+	config.DataDirectory = s.server.DataDirectory()
+	config.SaveState = func(ctx context.Context, state seed.State) error { return s.savePartialSeed(ctx, state, heartbeat) }
 	if *result, err = seed.Run(ctx, config); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -98,7 +124,14 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 		if err := headroom.FinishLoad(ctx, conn); err != nil {
 			return err
 		}
-		if err := store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position, CommitTime: result.CommitTime}); err != nil {
+		crashpoint.Pass(crashpoint.BeforeSeedInstall)
+		if err := pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+			// An interrupted attempt can have come this far.
+			if isInstalled, err := pgclient.QueryValue[bool](ctx, conn, "SELECT to_regclass('slipstream.progress') IS NOT NULL"); isInstalled || err != nil {
+				return err
+			}
+			return store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position, CommitTime: result.CommitTime})
+		}); err != nil {
 			return err
 		}
 		// Unlike the checkpoint of the shutdown that follows, this one has no timeout.
@@ -120,6 +153,7 @@ func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectForCopy, Progress: &n.seedProgress, Logger: n.logger,
 		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
+		VisitChanges:   n.newAuxiliaryRelayConfig("seed").VisitChanges, MaxSnapshotAge: n.config.CopySnapshotAge,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics seed.TableStatistics) error {
 			return fillfactor.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"slipstream/internal/change"
@@ -59,38 +60,41 @@ func checkSameDatabase(source, relayed change.History) error {
 // seedHeartbeat obtains a heartbeat that follows a seed's snapshot. A snapshot of the primary has no commit time,
 // so only that heartbeat reveals a restore of the primary before the store's first commit.
 type seedHeartbeat struct {
-	cancel     context.CancelFunc
-	result     chan error
-	heartbeat  wire.Heartbeat
-	isRequired bool
+	// wait fails if the primary can have lost the snapshot. For a peer's snapshot it returns zero if no relay sends the heartbeat in time.
+	wait func() (wire.Heartbeat, error)
 }
 
 // requestSeedHeartbeat calls fail if a snapshot of the primary is unusable.
 func (n *node) requestSeedHeartbeat(ctx context.Context, snapshot *scan.Snapshot, fail context.CancelCauseFunc) *seedHeartbeat {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &seedHeartbeat{cancel: cancel, result: make(chan error, 1), isRequired: !snapshot.PrimaryStartTime.IsZero()}
+	isRequired, result := !snapshot.PrimaryStartTime.IsZero(), make(chan error, 1)
+	var heartbeat wire.Heartbeat
 	go func() {
+		defer cancel()
 		var err error
-		if !h.isRequired {
-			h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, snapshot.History, snapshot.Position, func(wire.Heartbeat) (bool, error) { return true, nil })
-		} else if h.heartbeat, err = n.confirmPrimarySnapshot(ctx, snapshot.History, snapshot.Position, snapshot.PrimaryStartTime); err != nil {
+		if !isRequired {
+			heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, snapshot.History, snapshot.Position, func(wire.Heartbeat) (bool, error) { return true, nil })
+		} else if heartbeat, err = n.confirmPrimarySnapshot(ctx, snapshot.History, snapshot.Position, snapshot.PrimaryStartTime); err != nil {
 			fail(err)
 		}
-		h.result <- err
+		result <- err
 	}()
-	return h
+	return &seedHeartbeat{sync.OnceValues(func() (wire.Heartbeat, error) {
+		if !isRequired {
+			defer time.AfterFunc(seedSourceTimeout, cancel).Stop()
+		}
+		if err := <-result; isRequired || errors.Is(err, change.ErrHistory) {
+			return heartbeat, err
+		}
+		return heartbeat, nil
+	})}
 }
 
-// saveTo fails if the primary can have lost the snapshot. It saves nothing for a peer's snapshot if no relay sends the heartbeat in time.
+// saveTo saves nothing if wait returns no heartbeat.
 func (h *seedHeartbeat) saveTo(path string) error {
-	if !h.isRequired {
-		defer time.AfterFunc(seedSourceTimeout, h.cancel).Stop()
-	}
-	switch err := <-h.result; {
-	case err == nil:
-		return datadir.WriteJSON(path, h.heartbeat)
-	case h.isRequired || errors.Is(err, change.ErrHistory):
+	heartbeat, err := h.wait()
+	if err != nil || heartbeat.Position == 0 {
 		return err
 	}
-	return nil
+	return datadir.WriteJSON(path, heartbeat)
 }

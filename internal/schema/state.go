@@ -50,8 +50,10 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 const hasUnwrittenRowsSQL = "is_leaf AND (state = 'copying' OR CASE WHEN age(table_state.xmin) <= 0 THEN slipstream.is_large(store_oid) END)"
 
 // restartCopies follows a change of a type's value format, which a running copy may have read.
+// A table that waits for its seed's later snapshot is copied anyway if it gains a column, so only its present types matter.
 func (r *reconciler) restartCopies(ctx context.Context) error {
-	return r.restartSelectedCopies(ctx, "SELECT id FROM slipstream.table_state WHERE "+hasUnwrittenRowsSQL)
+	return r.restartSelectedCopies(ctx, "SELECT id FROM slipstream.table_state WHERE "+hasUnwrittenRowsSQL+`
+		AND (cause <> $1 OR EXISTS (SELECT FROM slipstream.list_contained_types(store_oid) WHERE typtype IN ('e', 'c')))`, tablestate.CauseLaterSnapshot)
 }
 
 // restartRowTypeCopies is restartCopies for the tables whose columns contain the row type of relation.

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 )
@@ -23,6 +24,10 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	defer pool.close()
 	tables, err := l.indexTables(ctx, pool, copied)
 	if err == nil {
+		// A vacuum writes through the WAL, so no record may still ask for shorter files.
+		err = l.recorder.flushIfUsed(ctx)
+	}
+	if err == nil {
 		err = pool.execute(ctx, flushWALSQL)
 	}
 	if err != nil {
@@ -31,11 +36,15 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxStepWorkers)
 	for _, table := range tables {
-		if table.hasRows() {
-			group.Go(func() error {
-				return l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()))
-			})
-		}
+		group.Go(func() (err error) {
+			if table.hasRows() {
+				err = l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()))
+			}
+			if err == nil && !table.isChanged.Load() {
+				l.recorder.add(table.newRecord(stageFinished))
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }
@@ -59,6 +68,7 @@ func (l *loader) indexTables(ctx context.Context, pool *storePool, copied <-chan
 }
 
 func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLoad) error {
+	defer crashpoint.Pass(crashpoint.AfterIndexBuild)
 	if table.isChanged.Load() && !l.isLive {
 		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
 			return err

@@ -36,14 +36,12 @@ func (l *loader) sumStoredHashes(
 	return sum, err
 }
 
-// addGeneratedValues adds the source's stored generated values in the task's range to the table's sum.
-func addGeneratedValues(ctx context.Context, reader *scan.Reader, task rangeTask) error {
+// sumGeneratedValues returns the hash sum of the source's stored generated values in the task's range.
+func sumGeneratedValues(ctx context.Context, reader *scan.Reader, task rangeTask) (uint64, error) {
 	if len(task.table.GeneratedColumns) == 0 {
-		return nil
+		return 0, nil
 	}
-	sum, err := sumSourceHashes(ctx, reader, task, task.table.GeneratedColumns)
-	task.table.generatedSum.Add(sum)
-	return err
+	return sumSourceHashes(ctx, reader, task, task.table.GeneratedColumns)
 }
 
 // checkGeneratedValues refuses a completely copied table for which the store has computed other values than the source holds.

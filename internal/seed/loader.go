@@ -7,15 +7,19 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
+	"slipstream/internal/rangeset"
 	"slipstream/internal/scheduling"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
@@ -38,20 +42,46 @@ const (
 type loader struct {
 	config          Config
 	database        string
+	source          *source
 	snapshot        *scan.Snapshot
 	isFromPrimary   bool
 	indexStatements map[change.TableID][]string
 	extensionTables []change.TableID
 	// isLive means that apply is running on the store, and may rename a table at any time.
 	isLive bool
-	// sourceOIDs is set with isLive. It reveals a name that means another table on the source.
-	sourceOIDs map[change.TableID]uint32
+	// isLaterSnapshot is set if a seed has its definitions from an earlier snapshot.
+	isLaterSnapshot bool
+	// recorder and openLaterSource are nil for a table copy, and for a seed that cannot be resumed.
+	recorder        *recorder
+	openLaterSource func(context.Context) (*source, error)
+	hasPrepared     bool
+}
+
+func newLoader(config Config, database string, opened *source) *loader {
+	l := &loader{config: config, database: database}
+	l.setSource(opened)
+	return l
+}
+
+func (l *loader) setSource(opened *source) {
+	l.source, l.snapshot, l.isFromPrimary = opened, opened.snapshot, opened.name == primarySourceName
 }
 
 type tableLoad struct {
 	*scan.Table
-	remainingRanges atomic.Int64
-	isChanged       atomic.Bool
+	stage      stage
+	sourceName string
+	// position is that of the earliest snapshot whose rows the table has.
+	position change.Position
+	// sourceVersion is empty for a table that is too small to be resumed. Otherwise repairKey is the result of loadRepairKey.
+	sourceVersion string
+	repairKey     []keyColumn
+	// isRecordedByRange is set if each transaction that writes rows also updates the table's record.
+	isRecordedByRange bool
+	// hasBegun is set once a worker has taken a range, and isPaused if ranges are left for the next snapshot.
+	hasBegun, isPaused bool
+	remainingRanges    atomic.Int64
+	isChanged          atomic.Bool
 	// generatedSum is the result of formatHashSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint and mayHaveSolid are set once a copied row can have a value for which scan.Reader's HasNaNPoint or HasSolid holds.
@@ -62,18 +92,33 @@ type tableLoad struct {
 	fieldSum atomic.Uint64
 	// frozen is nil if each range commits by itself.
 	frozen *frozenWriter
-	// needsRetry is set once frozen has rolled back for a row that needs copyRange's special treatment.
-	needsRetry atomic.Bool
+	// needsRetry is set if the copy has to start again, and hasRejectedRange if the reason is a row that needs copyRange's special treatment.
+	needsRetry, hasRejectedRange atomic.Bool
+	// hasFailedRange is set after an error that ends the loader.
+	hasFailedRange atomic.Bool
+
+	// pieceMutex is shared by the running ranges, and held exclusively by endPiece.
+	pieceMutex sync.RWMutex
+	// blocksMutex guards the next two fields while ranges are running.
+	blocksMutex  sync.Mutex
+	copiedBlocks rangeset.Set[int64]
+	pieceStart   time.Time
 }
 
+func (t *tableLoad) isCopied() bool { return t.stage == stageCopied || t.stage == stageFinished }
+
 // runUnlessChanged skips step for a table whose copy has been given up, and gives it up after scan.ErrTableChanged.
-func (t *tableLoad) runUnlessChanged(step func() error) error {
-	if t.isChanged.Load() {
+// On a later snapshot of a seed, a schema change can explain any rejected statement.
+func (l *loader) runUnlessChanged(table *tableLoad, step func() error) error {
+	if table.isChanged.Load() {
 		return nil
 	}
 	err := step()
-	if errors.Is(err, scan.ErrTableChanged) {
-		t.isChanged.Store(true)
+	if errors.Is(err, scan.ErrTableChanged) || l.isLaterSnapshot && pgclient.IsRowFailure(err) {
+		if !errors.Is(err, scan.ErrTableChanged) {
+			l.config.Logger.Warn("a table may have been altered since the seed began", "table", table.FormatName(), "error", err)
+		}
+		table.isChanged.Store(true)
 		return nil
 	}
 	return err
@@ -84,41 +129,107 @@ type rangeTask struct {
 	blocks scan.BlockRange
 }
 
-// load closes the snapshot as soon as every row is copied. It returns the tables that it
-// skipped because the source changed them meanwhile.
-func (l *loader) load(ctx context.Context, tables []tablestate.Table) (changed []tablestate.Table, err error) {
-	var loads []*tableLoad
+// loadResult lists the tables that a loader has not completed.
+type loadResult struct {
+	// changed are those that the source has changed meanwhile, and paused those that need another snapshot.
+	changed, paused []tablestate.Table
+}
+
+// load closes each snapshot as soon as it has read the last row from it.
+func (l *loader) load(ctx context.Context, tables []tablestate.Table) (result loadResult, err error) {
+	var ended []*tableLoad
 	// A table is sent to copied once, so a copy worker never waits for an index build.
-	copied := make(chan *tableLoad, len(tables))
-	group, ctx := errgroup.WithContext(ctx)
+	copied, isFinished := make(chan *tableLoad, len(tables)), make(chan struct{})
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		if ended, result.paused, err = l.copyFromSnapshots(groupCtx, tables, copied); err == nil {
+			l.config.Progress.setPhase(phaseIndexing)
+			close(copied)
+		}
+		return err
+	})
 	group.Go(func() error {
-		defer l.snapshot.Close()
-		defer close(copied)
-		return l.snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
+		defer close(isFinished)
+		return l.finishTables(groupCtx, copied)
+	})
+	if l.recorder != nil {
+		group.Go(func() error { return l.recorder.run(groupCtx, isFinished) })
+	}
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	for _, load := range ended {
+		if load.isChanged.Load() {
+			result.changed = append(result.changed, load.Table.Table)
+		}
+	}
+	return result, l.recorder.flushIfUsed(ctx)
+}
+
+// copyFromSnapshots leaves tables paused only without openLaterSource. The others have been sent to copied, or were finished before.
+func (l *loader) copyFromSnapshots(ctx context.Context, tables []tablestate.Table, copied chan<- *tableLoad) (ended []*tableLoad, paused []tablestate.Table, _ error) {
+	for {
+		var loads []*tableLoad
+		err := l.snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
 			if loads, err = l.prepareTables(ctx, tables); err != nil {
 				return err
 			}
-			for _, remaining := range l.splitIntoPhases(loads) {
-				for ; len(remaining) > 0; remaining = resetAbortedLoads(remaining) {
-					if err := l.copyRanges(ctx, remaining, copied); err != nil {
-						return err
-					}
-				}
-			}
-			l.config.Progress.setPhase(phaseIndexing)
-			return l.snapshot.CheckTypes(ctx)
+			return l.copyTables(ctx, loads, copied)
 		})
-	})
-	group.Go(func() error { return l.finishTables(ctx, copied) })
-	if err := group.Wait(); err != nil {
-		return nil, err
+		if l.snapshot.Close(); err != nil {
+			return nil, nil, err
+		}
+		tables = nil
+		for _, load := range loads {
+			if load.isPaused {
+				tables = append(tables, load.Table.Table)
+			} else {
+				ended = append(ended, load)
+			}
+		}
+		if len(tables) == 0 || l.openLaterSource == nil {
+			return ended, tables, nil
+		}
+		if err := l.recorder.flush(ctx); err != nil {
+			return nil, nil, err
+		}
+		opened, err := l.openLaterSource(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		l.isLaterSnapshot = true
+		l.setSource(opened)
+		l.recorder.setSnapshot(opened.snapshot)
 	}
+}
+
+func (l *loader) copyTables(ctx context.Context, loads []*tableLoad, copied chan<- *tableLoad) (err error) {
 	for _, load := range loads {
-		if load.isChanged.Load() {
-			changed = append(changed, load.Table.Table)
+		if load.stage == stageCopied {
+			copied <- load
 		}
 	}
-	return changed, nil
+	for phase, remaining := range l.splitIntoPhases(slices.DeleteFunc(slices.Clone(loads), (*tableLoad).isCopied)) {
+		// Other tables can depend on those of extensions, so a seed has all of these at its first position.
+		var deadline time.Time
+		if phase > 0 && (l.recorder != nil || l.isLive) && l.config.VisitChanges != nil {
+			if deadline = time.Now().Add(l.config.MaxSnapshotAge); l.recorder != nil {
+				l.recorder.isEnabled.Store(true)
+			}
+		}
+		for len(remaining) > 0 {
+			if err := l.copyRanges(ctx, remaining, deadline, copied); err != nil {
+				return err
+			}
+			if remaining, err = l.restartAbortedLoads(ctx, remaining); err != nil {
+				return err
+			}
+		}
+	}
+	if l.recorder != nil {
+		return l.recorder.checkTypes(ctx, true)
+	}
+	return l.snapshot.CheckTypes(ctx)
 }
 
 // splitIntoPhases returns the loads of extensionTables, and then the others.
@@ -167,14 +278,16 @@ func (l *loader) describeTables(ctx context.Context, tables []tablestate.Table) 
 }
 
 func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table tablestate.Table) (load *tableLoad, err error) {
-	load = &tableLoad{}
+	load = &tableLoad{sourceName: l.source.name}
 	load.Table, err = reader.Describe(ctx, table)
-	isReplaced := l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID])
-	if isReplaced || errors.Is(err, scan.ErrTableChanged) {
+	isReplaced := l.source.tableOIDs != nil && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.source.tableOIDs[table.ID])
+	if isReplaced || errors.Is(err, scan.ErrTableChanged) || l.isLaterSnapshot && (pgclient.IsRowFailure(err) || err == nil && load.HasOtherColumns) {
 		load.Table, err = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}, nil
 		load.isChanged.Store(true)
 	} else if err == nil {
-		load.FollowsRevisions = l.isLive
+		if load.FollowsRevisions = l.isLive; len(load.Ranges) > 1 && l.config.VisitChanges != nil {
+			load.sourceVersion, err = reader.ReadStorageVersion(ctx, load.Table)
+		}
 	}
 	return load, err
 }
@@ -190,137 +303,222 @@ func (l *loader) prepareTables(ctx context.Context, tables []tablestate.Table) (
 	}
 	defer primary.Close(store)
 
-	var totalBytes, totalWork int64
+	earlier, err := l.loadEarlierWork(ctx, store, listIDs(tables))
+	if err != nil {
+		return nil, err
+	}
+	var totalBytes, missingBytes, totalWork int64
 	for _, load := range loads {
-		if err := load.runUnlessChanged(func() error { return l.prepareTable(ctx, store, load.Table) }); err != nil {
+		if err := l.prepareTable(ctx, store, load, earlier); err != nil {
 			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
-		_, isBinary := load.FormatSelectList()
-		if !l.isLive && load.Statistics.TotalBytes >= minFrozenBytes && (isBinary || !slices.Contains(load.HasInexactText, true)) {
-			load.frozen = &frozenWriter{connect: l.connectStore, tableName: load.QualifiedName()}
+		if totalBytes += load.Statistics.TotalBytes; load.stage != stageFinished {
+			totalWork += int64(len(l.indexStatements[load.ID])+1) * load.getStepWork()
 		}
-		totalBytes += load.Statistics.TotalBytes
-		totalWork += load.Statistics.TotalBytes + int64(len(l.indexStatements[load.ID])+1)*load.getStepWork()
-	}
-	l.config.Progress.startCopy(totalBytes, totalWork)
-	return loads, nil
-}
-
-func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.Table) error {
-	return l.writeTable(ctx, store, table, func(target copyTarget) error {
-		if l.isLive {
-			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
-			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
-				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
+		if !load.isCopied() {
+			for _, blocks := range load.listMissingRanges() {
+				missingBytes += blocks.Bytes
 			}
 		}
-		if l.config.PrepareTable == nil {
-			return nil
-		}
-		return l.config.PrepareTable(ctx, target.conn, target.Table, table.Statistics)
-	})
+	}
+	if !l.hasPrepared {
+		l.config.Progress.startCopy(totalBytes, missingBytes, missingBytes+totalWork)
+	}
+	l.hasPrepared = true
+	return loads, nil
 }
 
 func (t *tableLoad) getStepWork() int64 { return t.Statistics.HeapBytes / stepWorkDivisor }
 
-func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan<- *tableLoad) error {
-	var tasks []rangeTask
+// taskQueue hands out ranges in order.
+type taskQueue struct {
+	// deadline, unless it is zero, is the time after which only the tables that cannot pause are continued.
+	deadline time.Time
+	mutex    sync.Mutex
+	tasks    []rangeTask
+	hasBegun bool
+}
+
+func (q *taskQueue) takeTask() (task rangeTask, isFound bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isExpired := q.hasBegun && !q.deadline.IsZero() && time.Now().After(q.deadline)
+	for len(q.tasks) > 0 {
+		task, q.tasks = q.tasks[0], q.tasks[1:]
+		if table := task.table; !isExpired || table.hasBegun && !table.canPause() {
+			table.hasBegun, q.hasBegun = true, true
+			return task, true
+		}
+	}
+	return task, false
+}
+
+func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline time.Time, copied chan<- *tableLoad) error {
+	queue := taskQueue{deadline: deadline}
 	var totalBytes int64
 	// The largest table goes first, because its index builds take longest.
 	slices.SortStableFunc(loads, func(a, b *tableLoad) int { return cmp.Compare(b.Statistics.TotalBytes, a.Statistics.TotalBytes) })
 	for _, load := range loads {
+		missing := load.listMissingRanges()
 		totalBytes += load.Statistics.TotalBytes
-		load.remainingRanges.Store(int64(len(load.Ranges)))
+		load.remainingRanges.Store(int64(len(missing)))
 		if load.frozen != nil {
 			defer load.frozen.close()
 		}
-		for _, blocks := range load.Ranges {
-			tasks = append(tasks, rangeTask{load, blocks})
+		for _, blocks := range missing {
+			queue.tasks = append(queue.tasks, rangeTask{load, blocks})
 		}
 	}
-	var nextIndex atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(len(tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes>>22)+1) {
-		group.Go(func() error {
-			reader, err := l.snapshot.OpenReader(ctx)
+	group, workerCtx := errgroup.WithContext(ctx)
+	for range min(len(queue.tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes>>22)+1) {
+		group.Go(func() error { return l.runCopyWorker(workerCtx, &queue, copied) })
+	}
+	err := group.Wait()
+	for _, load := range loads {
+		if err == nil && load.remainingRanges.Load() > 0 {
+			err = l.pauseTable(ctx, load, copied)
+		}
+	}
+	return err
+}
+
+func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied chan<- *tableLoad) error {
+	reader, err := l.snapshot.OpenReader(ctx)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
+		for task, isFound := queue.takeTask(); isFound; task, isFound = queue.takeTask() {
+			table := task.table
+			table.pieceMutex.RLock()
+			err := l.runUnlessChanged(table, func() error { return l.copyRange(ctx, reader, store, task) })
 			if err != nil {
+				table.hasFailedRange.Store(true)
+			}
+			if table.pieceMutex.RUnlock(); err != nil {
 				return err
 			}
-			defer reader.Close()
-			return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
-				for index := nextIndex.Add(1) - 1; index < int64(len(tasks)); index = nextIndex.Add(1) - 1 {
-					task := tasks[index]
-					if err := task.table.runUnlessChanged(func() error { return l.copyRange(ctx, reader, store, task) }); err != nil {
-						return err
-					}
-					if task.table.remainingRanges.Add(-1) == 0 {
-						if err := l.finishCopy(ctx, reader, store, task.table, copied); err != nil {
-							return err
-						}
-					}
+			crashpoint.Pass(crashpoint.AfterRange)
+			if err := l.endPieceIfDue(ctx, table); err != nil {
+				return err
+			}
+			if table.remainingRanges.Add(-1) == 0 {
+				if err := l.finishCopy(ctx, reader, store, table, copied); err != nil {
+					return err
 				}
-				return nil
-			})
-		})
-	}
-	return group.Wait()
+			}
+		}
+		return nil
+	})
 }
 
 // finishCopy follows the last range of a table.
 func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
+	if table.hasFailedRange.Load() {
+		return nil
+	}
+	needsCheckpoint := table.frozen != nil && table.frozen.hasRows
 	if table.needsRetry.Load() {
 		table.frozen.close()
 		return nil
 	}
 	if table.frozen != nil {
-		err := table.runUnlessChanged(func() error { return table.frozen.commit(ctx) })
+		err := l.runUnlessChanged(table, func() error { return table.frozen.endPiece(ctx, func(*pgx.Conn) error { return nil }) })
 		if table.frozen.close(); err != nil {
 			return fmt.Errorf("commit the rows of table %s: %w", table.QualifiedName(), err)
 		}
 	}
-	if err := table.runUnlessChanged(func() error {
-		if reason := table.valueRefusal.Load(); reason != nil {
-			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, *reason)
+	if err := l.runUnlessChanged(table, func() error {
+		if err := l.refuseChangedValue(ctx, store, table); err != nil {
+			return err
+		}
+		if err := l.repairSeededTable(ctx, reader, store, table); err != nil || table.needsRetry.Load() {
+			return err
+		}
+		if err := l.refuseChangedValue(ctx, store, table); err != nil {
+			return err
 		}
 		return l.checkGeneratedValues(ctx, store, table)
-	}); err != nil {
+	}); err != nil || table.needsRetry.Load() {
 		return err
 	}
 	copied <- table // Its indexes are built during the next check, whose refusal waits for them.
-	return table.runUnlessChanged(func() error { return l.checkModifiedValues(ctx, reader, store, table) })
+	if err := l.runUnlessChanged(table, func() error { return l.checkModifiedValues(ctx, reader, store, table) }); err != nil || table.isChanged.Load() {
+		return err
+	}
+	record := table.newRecord(stageCopied)
+	record.needsCheckpoint = needsCheckpoint
+	l.recorder.add(record)
+	return nil
 }
 
-// resetAbortedLoads returns the loads that have to start again, without a frozenWriter.
-func resetAbortedLoads(loads []*tableLoad) (aborted []*tableLoad) {
+// refuseChangedValue returns nil unless searchChangedValues has found a value.
+func (l *loader) refuseChangedValue(ctx context.Context, store *pgx.Conn, table *tableLoad) error {
+	if reason := table.valueRefusal.Load(); reason != nil {
+		return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, *reason)
+	}
+	return nil
+}
+
+// restartAbortedLoads returns the loads that have to start again.
+func (l *loader) restartAbortedLoads(ctx context.Context, loads []*tableLoad) (aborted []*tableLoad, err error) {
 	for _, load := range loads {
-		if load.needsRetry.Swap(false) {
-			load.frozen, aborted = nil, append(aborted, load)
-			load.generatedSum.Store(0)
-			load.fieldSum.Store(0)
+		if load.needsRetry.Swap(false) && err == nil {
+			aborted = append(aborted, load)
+			err = useStore(ctx, l.config, l.database, func(store *pgx.Conn) error { return l.startTable(ctx, store, load, true) })
 		}
 	}
-	return aborted
+	return aborted, err
+}
+
+// writeRange calls copyRows, which returns the sum of its fieldHasher. The range counts as copied only together with its checks.
+func (l *loader) writeRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, copyRows func(copyTarget) (uint64, error)) error {
+	table := task.table
+	var sums checkSums
+	err := l.writeAtomically(ctx, store, table, func(target copyTarget) (err error) {
+		if sums.Fields, err = copyRows(target); err != nil {
+			return err
+		}
+		if err := searchChangedValues(ctx, reader, task); err != nil {
+			return err
+		}
+		if sums.Generated, err = sumGeneratedValues(ctx, reader, task); err != nil || !table.isRecordedByRange {
+			return err
+		}
+		if table.valueRefusal.Load() != nil {
+			_, err = target.conn.Exec(ctx, deleteRecordSQL, uint32(table.ID))
+			return err
+		}
+		return addToRecord(ctx, target.conn, table.ID, task.blocks, sums)
+	})
+	if err == nil {
+		table.addWritten(task.blocks, sums)
+	}
+	return err
 }
 
 // copyRange refuses a table that has a value which cannot be transferred, so that the other tables can be.
 func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
 	table := task.table.Table
-	if table.Statistics.HeapBytes == 0 || task.table.needsRetry.Load() {
+	if table.Statistics.HeapBytes == 0 || task.blocks == emptyRange || task.table.needsRetry.Load() {
 		return nil
 	}
-	err := l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.Is(err, errLoadAborted)) {
+	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })
+	if task.table.frozen != nil && pgclient.IsRowFailure(err) {
+		task.table.hasRejectedRange.Store(true)
 		task.table.needsRetry.Store(true)
 		return nil
+	} else if errors.Is(err, errLoadAborted) {
+		return nil // The range whose failure has closed the writer gives up the table, restarts it or ends the loader.
 	}
 	if pgclient.IsOversizedRow(err) {
-		err = l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByColumn(ctx, reader, target, task, true) })
+		err = l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) {
+			return 0, l.copyRangeByColumn(ctx, reader, target, task, true)
+		})
 	}
 	if isRejectedValue(err) {
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
-	}
-	if err == nil {
-		err = cmp.Or(searchChangedValues(ctx, reader, task), addGeneratedValues(ctx, reader, task))
 	}
 	switch {
 	case err == nil:
@@ -363,7 +561,9 @@ func isUnsendableValue(err error) bool {
 func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, err error) error {
 	table := task.table.Table
 	copyAgain := func(allowsBinary bool) error {
-		return l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByRow(ctx, reader, target, task, allowsBinary) })
+		return l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) {
+			return l.copyRangeByRow(ctx, reader, target, task, allowsBinary)
+		})
 	}
 	// The last round is for an index that the copy of another range has retired. A seed builds its indexes later.
 	for hasRetiredIndex := l.isLive; hasRetiredIndex && isRejectedValue(err); err = copyAgain(true) {
@@ -383,12 +583,16 @@ func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, s
 
 // refuseTable makes the table unreplicated, and returns scan.ErrTableChanged to end its copy.
 func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.Table, cause tablestate.Cause, detail string) error {
+	if l.isLaterSnapshot { // The store's definitions can be the cause, so a table copy decides.
+		l.config.Logger.Warn("a table may have been altered since the seed began", "table", table.FormatName(), "error", cause.Describe(detail))
+		return scan.ErrTableChanged
+	}
 	l.config.Logger.Warn("a table cannot be copied", "table", table.FormatName(), "reason", cause.Describe(detail))
 	refuse := func(target copyTarget) error { return schema.RefuseTable(ctx, target.conn, table.ID, cause, detail) }
 	return cmp.Or(l.writeTable(ctx, store, table, refuse), scan.ErrTableChanged)
 }
 
-func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) error {
+func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) (fieldSum uint64, _ error) {
 	table := task.table
 	destination := target.QualifiedName()
 	if len(target.Columns) > 0 {
@@ -396,11 +600,11 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	}
 	selectList, isBinary := table.FormatSelectList()
 	if isBinary = isBinary && allowsBinary; !isBinary && slices.Contains(table.HasInexactText, true) {
-		return l.copyRangeByColumn(ctx, reader, target, task, allowsBinary)
+		return 0, l.copyRangeByColumn(ctx, reader, target, task, allowsBinary)
 	}
 	selectList, err := target.appendAddedColumns(selectList, table.Table, isBinary)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	copyRows := newRowCopier(target.conn)
 	if table.frozen != nil {
@@ -409,10 +613,9 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	hasher := l.newFieldHasher(table, isBinary)
 	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher)
 	if err == nil {
-		table.fieldSum.Add(hasher.sum)
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
-	return err
+	return hasher.sum, err
 }
 
 // rowCopier writes the data of a COPY to target, which is a table of the store with an optional column list.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/zeebo/xxh3"
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
@@ -23,8 +23,6 @@ import (
 
 const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_attribute; " +
 	"rewrite the column with ALTER COLUMN TYPE ... USING, through text"
-
-var fieldHashSeed = maphash.MakeSeed()
 
 // fieldHasher receives the rows of a binary COPY, one for each call. Its sum does not depend on their order.
 type fieldHasher struct {
@@ -46,7 +44,7 @@ func (h *fieldHasher) Write(row []byte) (int, error) {
 	h.values, _ = change.Tuple(row[min(offset, len(row)):]).SplitPrefix(h.values[:0], len(h.isHashed)) // The store rejects a malformed row.
 	for index, value := range h.values {
 		if h.isHashed[index] {
-			h.sum += maphash.Bytes(fieldHashSeed, value)
+			h.sum += xxh3.Hash(value)
 		}
 	}
 	return len(row), nil
@@ -88,23 +86,31 @@ func (l *loader) checkModifiedValues(ctx context.Context, reader *scan.Reader, s
 
 // hashStoredFields returns the sum of a fieldHasher for the store's rows.
 func (l *loader) hashStoredFields(ctx context.Context, store *pgx.Conn, table *tableLoad) (sum uint64, _ error) {
-	err := l.lockTable(ctx, store, table.Table, func(target copyTarget) error {
-		var names []string
-		for index, hasModifier := range table.HasModifier {
-			if hasModifier {
-				names = append(names, sqltext.QuoteIdentifier(target.Columns[index]))
-			}
-		}
-		hasher := &fieldHasher{isHashed: slices.Repeat([]bool{true}, len(names))}
-		_, err := target.conn.PgConn().CopyTo(ctx, hasher,
-			fmt.Sprintf("COPY %s (%s) TO STDOUT %s", target.QualifiedName(), strings.Join(names, ", "), scan.FormatCopyOptions(true)))
-		sum = hasher.sum
+	err := l.lockTable(ctx, store, table.Table, func(target copyTarget) (err error) {
+		sum, err = target.hashFields(ctx, target.QualifiedName(), target.listModifiedColumns(table))
 		return err
 	})
 	if err != nil {
 		return 0, fmt.Errorf("read back table %s: %w", table.QualifiedName(), err)
 	}
 	return sum, nil
+}
+
+// listModifiedColumns returns the quoted names of the columns that have a modifier.
+func (t copyTarget) listModifiedColumns(table *tableLoad) (names []string) {
+	for index, hasModifier := range table.HasModifier {
+		if hasModifier {
+			names = append(names, sqltext.QuoteIdentifier(t.Columns[index]))
+		}
+	}
+	return names
+}
+
+// hashFields returns the sum of a fieldHasher for those columns of a relation.
+func (t copyTarget) hashFields(ctx context.Context, relation string, columns []string) (uint64, error) {
+	hasher := &fieldHasher{isHashed: slices.Repeat([]bool{true}, len(columns))}
+	_, err := t.conn.PgConn().CopyTo(ctx, hasher, fmt.Sprintf("COPY %s (%s) TO STDOUT %s", relation, strings.Join(columns, ", "), scan.FormatCopyOptions(true)))
+	return hasher.sum, err
 }
 
 // compareColumnText reports whether the source and the store print the same values for the column at index.

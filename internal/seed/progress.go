@@ -55,9 +55,11 @@ func (p *Progress) start(source string) {
 
 func (p *Progress) setPhase(phase string) { p.update(func() { p.state.Phase = phase }) }
 
-func (p *Progress) startCopy(totalBytes, totalWork int64) {
+// startCopy takes the work that remains.
+func (p *Progress) startCopy(totalBytes, missingBytes, totalWork int64) {
 	p.update(func() {
-		p.state.Phase, p.state.TotalBytes, p.totalWork, p.copyStart = phaseCopying, totalBytes, totalWork, time.Now()
+		p.state.Phase, p.state.TotalBytes, p.state.CopiedBytes = phaseCopying, totalBytes, totalBytes-missingBytes
+		p.totalWork, p.completedWork, p.copyStart = totalWork, 0, time.Now()
 	})
 }
 

@@ -1,25 +1,32 @@
-// Package seed fills a replica's store from a snapshot with a known position: a peer replica's
-// published snapshot if there is a peer, and otherwise one of the primary.
 package seed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/datadir"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
 // maxPeerFailures is the number of copies from peers that may fail before a seed prefers the primary.
 const maxPeerFailures = 2
+
+// DefaultMaxSnapshotAge is that of Config.MaxSnapshotAge.
+const DefaultMaxSnapshotAge = 5 * time.Minute
+
+const defaultRecordInterval = 3 * time.Second
 
 // maxRefusalCheckCount is the number of attempts of a seed that schema.CheckRefusals can end. Frequent DDL would otherwise end all.
 const maxRefusalCheckCount = 2
@@ -43,7 +50,20 @@ type Config struct {
 	LocateSnapshot scan.Locator
 	// AdmitSnapshot, if set, is called by Run before it copies a snapshot. Its error ends the seed.
 	AdmitSnapshot func(*scan.Snapshot) error
-	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
+	// VisitChanges is relay.ClientConfig.VisitChanges. Without it, all rows come from one snapshot.
+	VisitChanges func(ctx context.Context, history change.History, after, through change.Position, visit func(*change.Change) error) error
+	// MaxSnapshotAge is the time of copying after which a new snapshot is taken.
+	MaxSnapshotAge time.Duration
+	// SaveState, if set with VisitChanges, makes Run resumable. It returns once the log is known to continue the latest
+	// snapshot of AdmitSnapshot and the State of the previous call, and state is durable.
+	SaveState func(ctx context.Context, state State) error
+	// RecordInterval is the time between the records of a seed's progress.
+	RecordInterval time.Duration
+	// DataDirectory is the store's, and is required with SaveState.
+	DataDirectory string
+	// Resume, if set, is the last argument of SaveState. The store has been started again since, and has not been used.
+	Resume *State
+	// PrepareTable, if set, is called for each table before its rows are written, one call at a time.
 	PrepareTable func(ctx context.Context, store *pgx.Conn, table tablestate.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
 	Progress *Progress
@@ -51,6 +71,7 @@ type Config struct {
 }
 
 func (c *Config) setDefaults() {
+	c.MaxSnapshotAge, c.RecordInterval = cmp.Or(c.MaxSnapshotAge, DefaultMaxSnapshotAge), cmp.Or(c.RecordInterval, min(c.MaxSnapshotAge, defaultRecordInterval), defaultRecordInterval)
 	if c.Progress == nil {
 		c.Progress = &Progress{}
 	}
@@ -66,16 +87,103 @@ type Result struct {
 	Position change.Position
 	// CommitTime is zero unless a peer has supplied it.
 	CommitTime change.CommitTime
-	// DescriptionEnd is the result of schema.ReadDescriptionEnd. It is 0 for a peer, whose gateway refuses to deparse a later definition.
+	// DescriptionEnd is the first position that may be published. It is not before the result of schema.ReadDescriptionEnd, which is 0
+	// for a peer, whose gateway refuses to deparse a later definition. It follows each result of ListJoinPositions.
 	DescriptionEnd change.Position
+}
+
+// State is what a seed needs to resume, beside its store.
+type State struct {
+	Database datadir.RawString `json:"database"`
+	// Position, CommitTime and DescriptionEnd are those of the snapshot that has supplied the definitions.
+	Position       change.Position   `json:"position"`
+	CommitTime     change.CommitTime `json:"commit_time"`
+	DescriptionEnd change.Position   `json:"description_end"`
+	// History and LatestPosition are those of the latest snapshot.
+	History         change.History                         `json:"history"`
+	LatestPosition  change.Position                        `json:"latest_position"`
+	IndexStatements map[change.TableID][]datadir.RawString `json:"index_statements"`
+	ExtensionTables []change.TableID                       `json:"extension_tables"`
+	// PeerFailureCount is the number of peers' snapshots that have failed.
+	PeerFailureCount int `json:"peer_failure_count"`
+}
+
+// PeerError is a failure of a resumable seed that was reading a peer. The caller increments State.PeerFailureCount.
+type PeerError struct{ error }
+
+func (e PeerError) Unwrap() error { return e.error }
+
+// seeder is the state of one call of Run.
+type seeder struct {
+	config Config
+	state  State
+	// isResumable is set once SaveState has been called.
+	isResumable bool
+	// source is the latest one, and nil while the next one is being opened.
+	source *source
 }
 
 // Run creates the primary's database on a freshly initialized store, with its schema, rows, indexes
 // and statistics. A table that the primary truncates or alters meanwhile is left in the state
-// schema.TableCopying. Commits are asynchronous: the caller makes the result durable.
+// tablestate.Copying. Commits are asynchronous: the caller makes the result durable.
 func Run(ctx context.Context, config Config) (Result, error) {
 	config.setDefaults()
-	opener := sourceOpener{
+	s := &seeder{config: config}
+	if config.Resume != nil {
+		s.state, s.isResumable = *config.Resume, true
+		if err := s.useStore(ctx, func(store *pgx.Conn) error {
+			if err := migration.MigrateStore(ctx, store); err != nil {
+				return err
+			}
+			return restoreFiles(ctx, store, config.DataDirectory)
+		}); err != nil {
+			return Result{}, err
+		}
+	}
+	for primaryFailureCount := 0; ; {
+		opened, err := s.openSource(ctx, config.Progress)
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := s.seedFrom(ctx, opened, primaryFailureCount < maxRefusalCheckCount)
+		switch isFromPeer := s.source != nil && s.source.name != primarySourceName; {
+		case err == nil || ctx.Err() != nil:
+			return result, err
+		case s.isResumable && isFromPeer:
+			return result, PeerError{err}
+		case s.isResumable: // Only a new start of the store lets restoreFiles remove the unrecorded rows.
+			return result, err
+		case errors.Is(err, schema.ErrFatalScript) && config.Schema.FatalScripts != nil:
+		case isFromPeer && s.state.PeerFailureCount < 2*maxPeerFailures:
+			s.state.PeerFailureCount++
+		case !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL):
+			return result, err
+		default:
+			primaryFailureCount++
+		}
+		config.Logger.Warn("repeating the seed", "source", opened.name, "reason", err)
+	}
+}
+
+func (s *seeder) useStore(ctx context.Context, use func(*pgx.Conn) error) error {
+	return useStore(ctx, s.config, string(s.state.Database), use)
+}
+
+// openSource reports its waits to progress.
+func (s *seeder) openSource(ctx context.Context, progress *Progress) (_ *source, err error) {
+	config := s.config
+	config.Progress, s.source = progress, nil
+	if s.isResumable {
+		config.MinimumPosition = max(config.MinimumPosition, s.state.LatestPosition)
+		if err := s.useStore(ctx, func(store *pgx.Conn) error {
+			records, err := loadRecords(ctx, store)
+			config = preferSource(config, records)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	s.source, err = sourceOpener{
 		openPrimary: func(ctx context.Context) (*source, error) {
 			snapshot, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.LocateSnapshot, config.Progress.setPhase)
 			return &source{snapshot: snapshot}, err
@@ -84,26 +192,38 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			snapshot, err := openSeedPeer(ctx, config, address)
 			return &source{snapshot: snapshot}, err
 		},
+	}.openFirst(ctx, config, s.state.PeerFailureCount >= maxPeerFailures)
+	return s.source, err
+}
+
+// admitSource precedes the first read of s.source.
+func (s *seeder) admitSource(ctx context.Context) (err error) {
+	opened := s.source
+	if s.config.AdmitSnapshot != nil {
+		err = s.config.AdmitSnapshot(opened.snapshot)
 	}
-	for peerFailureCount, primaryFailureCount := 0, 0; ; {
-		opened, err := opener.openFirst(ctx, config, peerFailureCount >= maxPeerFailures)
-		if err != nil {
-			return Result{}, err
-		}
-		result, err := seedFrom(ctx, config, opened.name, opened.snapshot, primaryFailureCount < maxRefusalCheckCount)
-		switch {
-		case err == nil || ctx.Err() != nil:
-			return result, err
-		case errors.Is(err, schema.ErrFatalScript) && config.Schema.FatalScripts != nil:
-		case opened.name != primarySourceName && peerFailureCount < 2*maxPeerFailures:
-			peerFailureCount++
-		case !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL):
-			return result, err
-		default:
-			primaryFailureCount++
-		}
-		config.Logger.Warn("repeating the seed", "source", opened.name, "reason", err)
+	if err != nil || !s.isResumable {
+		return err
+	} else if opened.snapshot.Position < s.state.LatestPosition {
+		return fmt.Errorf("the snapshot of the %s at %s precedes the seed's earlier one at %s", opened.name, opened.snapshot.Position, s.state.LatestPosition)
 	}
+	s.config.Logger.Info("continuing the seed on a later snapshot", "source", opened.name, "position", opened.snapshot.Position)
+	if opened.name != primarySourceName {
+		opened.tableOIDs, err = listPeerTables(ctx, opened.snapshot)
+		return err
+	}
+	tables, err := s.listTables(ctx)
+	opened.tableOIDs = mapPrimaryOIDs(listIDs(tables))
+	return err
+}
+
+// listTables returns those that the seed fills.
+func (s *seeder) listTables(ctx context.Context) (tables []tablestate.Table, err error) {
+	err = s.useStore(ctx, func(store *pgx.Conn) error {
+		tables, err = tablestate.LoadTables(ctx, store)
+		return err
+	})
+	return slices.DeleteFunc(tables, func(table tablestate.Table) bool { return table.State != tablestate.Ready }), err
 }
 
 const majorVersionSQL = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000"
@@ -136,65 +256,113 @@ func checkPeerVersion(ctx context.Context, peer *pgx.Conn, storeVersion int) err
 	return fmt.Errorf("its PostgreSQL %d is newer than this replica's %d", peerVersion, storeVersion)
 }
 
-// seedFrom closes snapshot.
-func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *scan.Snapshot, checksRefusals bool) (Result, error) {
-	started := time.Now()
-	defer snapshot.Close()
-	if config.AdmitSnapshot != nil {
-		if err := config.AdmitSnapshot(snapshot); err != nil {
-			return Result{}, err
+// seedFrom closes the source, and the later ones that it opens.
+func (s *seeder) seedFrom(ctx context.Context, opened *source, checksRefusals bool) (Result, error) {
+	started, config := time.Now(), s.config
+	defer opened.close()
+	if err := s.admitSource(ctx); err != nil {
+		return Result{}, err
+	}
+	if !s.isResumable {
+		config.Logger.Info("seeding", "source", opened.name, "position", opened.snapshot.Position)
+		if err := s.createSchema(ctx, opened, checksRefusals); err != nil {
+			return Result{}, fmt.Errorf("create the schema from the %s: %w", opened.name, err)
 		}
 	}
-	config.Logger.Info("seeding", "source", sourceName, "position", snapshot.Position)
-
-	config.Progress.setPhase(phaseSchema)
-	var database schema.Database
-	var plan schema.SeedPlan
-	var descriptionEnd change.Position
-	if err := snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
-		if database, err = createDatabase(ctx, config, snapshot); err != nil {
-			return err
-		}
-		if err := useStore(ctx, config, database.Name, func(store *pgx.Conn) (err error) {
-			return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
-				plan, err = schema.CreateObjects(ctx, source, store, config.Schema)
-				return err
-			})
-		}); err != nil || sourceName != primarySourceName {
-			return err
-		}
-		return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
-			if descriptionEnd, err = schema.ReadDescriptionEnd(ctx, source); err != nil || descriptionEnd == 0 || !checksRefusals {
-				return err
-			}
-			return useStore(ctx, config, database.Name, func(store *pgx.Conn) error { return schema.CheckRefusals(ctx, source, store) })
-		})
-	}); err != nil {
-		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)
-	}
-
-	var tables []tablestate.Table
-	for _, table := range plan.Tables {
-		if table.State == tablestate.Ready {
-			tables = append(tables, table)
-		}
-	}
-	loader := &loader{config: config, database: database.Name, snapshot: snapshot, isFromPrimary: sourceName == primarySourceName,
-		indexStatements: plan.IndexStatements, extensionTables: plan.ExtensionTables}
-	changed, err := loader.load(ctx, tables)
+	tables, err := s.listTables(ctx)
 	if err != nil {
-		return Result{}, fmt.Errorf("copy from the %s: %w", sourceName, err)
+		return Result{}, err
 	}
-	if err := useStore(ctx, config, database.Name, func(store *pgx.Conn) error {
-		return finishSeed(ctx, config, store, changed)
+	loader := s.newLoader()
+	loaded, err := loader.load(ctx, tables)
+	if err != nil {
+		return Result{}, fmt.Errorf("copy from the %s: %w", loader.source.name, err)
+	}
+	result := Result{Database: string(s.state.Database), History: loader.snapshot.History, Position: s.state.Position, CommitTime: s.state.CommitTime, DescriptionEnd: s.state.DescriptionEnd}
+	if err := s.useStore(ctx, func(store *pgx.Conn) error {
+		if err := finishSeed(ctx, config, store, loaded.changed); err != nil {
+			return err
+		}
+		latest, err := deferLaterTables(ctx, store, result.Position)
+		if latest != 0 {
+			result.DescriptionEnd = max(result.DescriptionEnd, latest+1)
+		}
+		return err
 	}); err != nil {
 		return Result{}, err
 	}
 	config.Progress.setPhase(phaseComplete)
 	progress := config.Progress.Get()
-	config.Logger.Info("seeded", "source", sourceName, "tables", len(tables), "rows", progress.CopiedRows,
+	config.Logger.Info("seeded", "source", loader.source.name, "tables", len(tables), "rows", progress.CopiedRows,
 		"bytes", progress.CopiedBytes, "duration", time.Since(started).Round(time.Millisecond))
-	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position, CommitTime: snapshot.CommitTime, DescriptionEnd: descriptionEnd}, nil
+	return result, nil
+}
+
+// createSchema replaces s.state.
+func (s *seeder) createSchema(ctx context.Context, opened *source, checksRefusals bool) error {
+	config, snapshot := s.config, opened.snapshot
+	config.Progress.setPhase(phaseSchema)
+	s.state = State{Position: snapshot.Position, CommitTime: snapshot.CommitTime, IndexStatements: map[change.TableID][]datadir.RawString{}, PeerFailureCount: s.state.PeerFailureCount}
+	return snapshot.RunMonitored(ctx, func(ctx context.Context) error {
+		database, err := createDatabase(ctx, config, snapshot)
+		if s.state.Database = datadir.RawString(database.Name); err != nil {
+			return err
+		}
+		if err := s.useStore(ctx, func(store *pgx.Conn) error {
+			return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
+				plan, err := schema.CreateObjects(ctx, source, store, config.Schema)
+				s.state.ExtensionTables = plan.ExtensionTables
+				for id, statements := range plan.IndexStatements {
+					s.state.IndexStatements[id] = convertStrings[datadir.RawString](statements)
+				}
+				return err
+			})
+		}); err != nil || opened.name != primarySourceName {
+			return err
+		}
+		return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) (err error) {
+			if s.state.DescriptionEnd, err = schema.ReadDescriptionEnd(ctx, source); err != nil || s.state.DescriptionEnd == 0 || !checksRefusals {
+				return err
+			}
+			return s.useStore(ctx, func(store *pgx.Conn) error { return schema.CheckRefusals(ctx, source, store) })
+		})
+	})
+}
+
+func convertStrings[To, From ~string](texts []From) (converted []To) {
+	for _, text := range texts {
+		converted = append(converted, To(text))
+	}
+	return converted
+}
+
+func (s *seeder) newLoader() *loader {
+	loader := newLoader(s.config, string(s.state.Database), s.source)
+	loader.isLaterSnapshot, loader.extensionTables, loader.indexStatements = s.isResumable, s.state.ExtensionTables, map[change.TableID][]string{}
+	for id, statements := range s.state.IndexStatements {
+		loader.indexStatements[id] = convertStrings[string](statements)
+	}
+	if s.config.SaveState == nil || s.config.VisitChanges == nil {
+		return loader
+	}
+	loader.recorder = &recorder{
+		interval: s.config.RecordInterval, useStore: s.useStore, snapshot: loader.snapshot, isUsed: s.isResumable, pending: map[change.TableID]copyRecord{},
+		saveState: func(ctx context.Context, snapshot *scan.Snapshot) error {
+			s.state.History, s.state.LatestPosition, s.isResumable = snapshot.History, snapshot.Position, true
+			return s.config.SaveState(ctx, s.state)
+		},
+	}
+	loader.openLaterSource = func(ctx context.Context) (*source, error) {
+		opened, err := s.openSource(ctx, &Progress{})
+		if err != nil {
+			return nil, err
+		} else if err := s.admitSource(ctx); err != nil {
+			opened.close()
+			return nil, err
+		}
+		return opened, nil
+	}
+	return loader
 }
 
 func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (database schema.Database, err error) {

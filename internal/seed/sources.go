@@ -26,9 +26,12 @@ const (
 type source struct {
 	name     string
 	snapshot *scan.Snapshot
-	// tableOIDs has the source's OID of each table that a table copy can read.
+	// tableOIDs has the source's OID of each table that it can supply. It reveals a name that means another table there.
+	// It is nil for the first snapshot of a seed, which also supplies the names.
 	tableOIDs map[change.TableID]uint32
 }
+
+func formatPeerName(address string) string { return "peer " + address }
 
 func (s *source) close() { s.snapshot.Close() }
 
@@ -89,7 +92,7 @@ func (o sourceOpener) waitForPeer(ctx context.Context, config Config, onFailedRo
 		var attempts []scan.Attempt[*source]
 		for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxConcurrentPeers)] {
 			attempts = append(attempts, func(ctx context.Context) (*source, error) {
-				name := "peer " + addresses[index]
+				name := formatPeerName(addresses[index])
 				opened, err := o.openPeer(ctx, addresses[index])
 				if err != nil {
 					return nil, fmt.Errorf("%s: %w", name, err)

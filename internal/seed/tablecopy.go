@@ -25,42 +25,56 @@ type TableCopy struct {
 	Tables []tablestate.Table
 
 	config   Config
-	snapshot *scan.Snapshot
-	// sourceOIDs has each table's OID on the source.
-	sourceOIDs map[change.TableID]uint32
+	database string
+	source   *source
 }
 
 // BeginTableCopy takes the snapshot: that of a peer that has any of the tables, or one of the primary,
 // which has to wait for the writers of the tables.
-func BeginTableCopy(ctx context.Context, config Config, tables []tablestate.Table, prefersPrimary bool) (*TableCopy, error) {
+func BeginTableCopy(ctx context.Context, config Config, database string, tables []tablestate.Table, prefersPrimary bool) (*TableCopy, error) {
 	config.setDefaults()
+	records := map[change.TableID]copyRecord{}
+	if err := useStore(ctx, config, database, func(store *pgx.Conn) error {
+		if _, err := store.Exec(ctx, `DELETE FROM slipstream.copy_progress p WHERE stage <> 'waiting'
+			AND NOT EXISTS (SELECT FROM slipstream.table_state s WHERE s.id = p.id AND stage = 'partial' AND `+isRecordValidSQL+")"); err != nil {
+			return err
+		}
+		all, err := loadRecords(ctx, store)
+		for _, table := range tables {
+			records[table.ID] = all[table.ID]
+			config.MinimumPosition = max(config.MinimumPosition, all[table.ID].Position)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	opened, err := sourceOpener{
 		openPrimary: func(ctx context.Context) (*source, error) { return openPrimaryTables(ctx, config, tables) },
 		openPeer: func(ctx context.Context, address string) (*source, error) {
 			return openPeerTables(ctx, config, address, tables)
 		},
-	}.openFirst(ctx, config, prefersPrimary)
+	}.openFirst(ctx, preferSource(config, records), prefersPrimary)
 	if err != nil {
 		return nil, err
 	}
 	return &TableCopy{
 		History: opened.snapshot.History, Position: opened.snapshot.Position, PrimaryStartTime: opened.snapshot.PrimaryStartTime, Source: opened.name,
 		Tables: slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool { return opened.tableOIDs[table.ID] == 0 }),
-		config: config, snapshot: opened.snapshot, sourceOIDs: opened.tableOIDs,
+		config: config, database: database, source: opened,
 	}, nil
 }
 
 func openPrimaryTables(ctx context.Context, config Config, tables []tablestate.Table) (*source, error) {
-	var ids []change.TableID
-	for _, table := range tables {
-		ids = append(ids, table.ID)
-	}
-	snapshot, ids, err := scan.OpenPrimaryTables(ctx, config.PrimaryDSN, ids, config.FilterByLog, config.LocateSnapshot, config.Progress.setPhase)
-	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
+	snapshot, ids, err := scan.OpenPrimaryTables(ctx, config.PrimaryDSN, listIDs(tables), config.FilterByLog, config.LocateSnapshot, config.Progress.setPhase)
+	return &source{snapshot: snapshot, tableOIDs: mapPrimaryOIDs(ids)}, err
+}
+
+func mapPrimaryOIDs(ids []change.TableID) map[change.TableID]uint32 {
+	oids := make(map[change.TableID]uint32, len(ids))
 	for _, id := range ids {
-		opened.tableOIDs[id] = uint32(id)
+		oids[id] = uint32(id)
 	}
-	return opened, err
+	return oids
 }
 
 func openPeerTables(ctx context.Context, config Config, address string, tables []tablestate.Table) (*source, error) {
@@ -68,18 +82,8 @@ func openPeerTables(ctx context.Context, config Config, address string, tables [
 	if err != nil {
 		return nil, err
 	}
-	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
-	err = snapshot.RunMonitored(ctx, func(ctx context.Context) error {
-		return snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error {
-			peerTables, err := tablestate.LoadTables(ctx, peer)
-			for _, table := range peerTables {
-				if table.State == tablestate.Ready {
-					opened.tableOIDs[table.ID] = table.StoreOID
-				}
-			}
-			return err
-		})
-	})
+	opened := &source{snapshot: snapshot}
+	opened.tableOIDs, err = listPeerTables(ctx, snapshot)
 	if err == nil && !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return opened.tableOIDs[table.ID] != 0 }) {
 		err = errors.New("the peer has none of the tables")
 	}
@@ -89,21 +93,51 @@ func openPeerTables(ctx context.Context, config Config, address string, tables [
 	return opened, err
 }
 
-// Run replaces the rows of tables, which apply and readers must be ignoring, with those at
-// c.Position. It returns the tables that it has copied: not those that the source has changed since.
-func (c *TableCopy) Run(ctx context.Context, database string, tables []tablestate.Table) ([]tablestate.Table, error) {
-	changed, err := (&loader{config: c.config, database: database, snapshot: c.snapshot, isFromPrimary: c.IsFromPrimary(), isLive: true, sourceOIDs: c.sourceOIDs}).load(ctx, tables)
+// listPeerTables returns the peer's OID of each table whose rows it has.
+func listPeerTables(ctx context.Context, snapshot *scan.Snapshot) (map[change.TableID]uint32, error) {
+	oids := map[change.TableID]uint32{}
+	return oids, snapshot.RunMonitored(ctx, func(ctx context.Context) error {
+		return snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error {
+			peerTables, err := tablestate.LoadTables(ctx, peer)
+			for _, table := range peerTables {
+				if table.State == tablestate.Ready {
+					oids[table.ID] = table.StoreOID
+				}
+			}
+			return err
+		})
+	})
+}
+
+// Run replaces the rows of tables, which apply and readers must be ignoring, with those at c.Position. It continues
+// an interrupted copy. It returns the tables that it has completed: not those that the source has changed since, and not,
+// if isPaused is set, those that need a further TableCopy.
+func (c *TableCopy) Run(ctx context.Context, tables []tablestate.Table) (copied []tablestate.Table, isPaused bool, err error) {
+	loader := newLoader(c.config, c.database, c.source)
+	loader.isLive = true
+	result, err := loader.load(ctx, tables)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	incomplete := listIDs(slices.Concat(result.changed, result.paused))
+	copied = slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool { return slices.Contains(incomplete, table.ID) })
 	c.config.Progress.setPhase(phaseCatchingUp)
-	return slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool {
-		return slices.ContainsFunc(changed, func(other tablestate.Table) bool { return other.ID == table.ID })
-	}), nil
+	// The catch-up changes rows without their sums.
+	return copied, len(result.paused) > 0, useStore(ctx, c.config, c.database, func(store *pgx.Conn) error {
+		_, err := store.Exec(ctx, "DELETE FROM slipstream.copy_progress WHERE id = ANY ($1)", listIDs(copied))
+		return err
+	})
+}
+
+func listIDs(tables []tablestate.Table) (ids []change.TableID) {
+	for _, table := range tables {
+		ids = append(ids, table.ID)
+	}
+	return ids
 }
 
 // IsFromPrimary reports whether the snapshot is held on the primary.
 func (c *TableCopy) IsFromPrimary() bool { return c.Source == primarySourceName }
 
 // Close releases the snapshot, unless Run has done so.
-func (c *TableCopy) Close() { c.snapshot.Close() }
+func (c *TableCopy) Close() { c.source.close() }

@@ -87,6 +87,14 @@ func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Ta
 	})
 }
 
+// writeAtomically is writeTable, in a transaction if the write has to commit together with the table's record.
+func (l *loader) writeAtomically(ctx context.Context, store *pgx.Conn, table *tableLoad, write func(copyTarget) error) error {
+	if l.isLive || !table.isRecordedByRange {
+		return l.writeTable(ctx, store, table.Table, write)
+	}
+	return pgx.BeginFunc(ctx, store, func(pgx.Tx) error { return l.writeTable(ctx, store, table.Table, write) })
+}
+
 // appendAddedColumns extends the source's selectList, which has the columns of table, by the values of those that were added
 // during the copy. The binary format of bytea is its content, so it can stand for any type.
 func (t copyTarget) appendAddedColumns(selectList string, table *scan.Table, isBinary bool) (string, error) {

@@ -20,6 +20,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/seed"
 	"slipstream/internal/store"
 )
 
@@ -232,8 +233,13 @@ func (s *Synchronizer) fillLookupIndexes(ctx context.Context, tables []tablestat
 	return builds.Wait()
 }
 
-// FindOldestPosition returns the position after which the main engine, which is at committed, and the recorded catch-ups need the log.
+// FindOldestPosition returns the position after which the main engine, which is at committed, and the recorded copies and catch-ups need the log.
 func FindOldestPosition(ctx context.Context, conn *pgx.Conn, committed change.Position) (change.Position, error) {
+	if copyPosition, err := seed.ReadOldestPosition(ctx, conn); err != nil {
+		return 0, err
+	} else if copyPosition != 0 {
+		committed = min(committed, copyPosition)
+	}
 	records, err := store.ListCatchUps(ctx, conn)
 	for _, record := range records {
 		if len(record.Tables) > 0 {

@@ -263,7 +263,7 @@ func (s *Synchronizer) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) 
 	records = append(records, earlierRecords...)
 	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
 		hasRecord := slices.ContainsFunc(records, func(record backlog.Record) bool { return slices.Contains(record.Tables, table.ID) })
-		return table.State != tablestate.Copying || hasRecord || s.isClaimed(table) || slices.Contains(deferred, table.ID)
+		return table.State != tablestate.Copying || table.Cause == tablestate.CauseLaterSnapshot || hasRecord || s.isClaimed(table) || slices.Contains(deferred, table.ID)
 	}), nil
 }
 

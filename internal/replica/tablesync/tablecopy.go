@@ -86,13 +86,16 @@ func (s *Synchronizer) copyTables(ctx context.Context, conn *pgx.Conn, attempt c
 	if err != nil {
 		return err
 	}
+	var isPaused bool
 	if len(guard.tables) > 0 {
 		s.config.Logger.Info("copying tables", "tables", tablestate.FormatNames(guard.tables), "source", source.Source, "position", source.Position)
-		if guard.tables, err = source.Run(ctx, s.config.Store.Database, guard.tables); err != nil {
+		if guard.tables, isPaused, err = source.Run(ctx, guard.tables); err != nil {
 			return err
 		}
 	}
-	if len(guard.tables) == 0 {
+	if len(guard.tables) == 0 && isPaused {
+		return nil // The next attempt continues on a new snapshot.
+	} else if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
 	if err := s.catchUp(ctx, guard, source.History, source.Position, attempt.slot); err != nil {
@@ -107,7 +110,7 @@ func (s *Synchronizer) openSource(ctx context.Context, hold *relay.RetentionHold
 	if attempt.isConcurrent {
 		config.Progress = nil
 	}
-	config.FilterByLog = s.node.NewRelayConfig().ListUnchangedTables
+	config.FilterByLog, config.VisitChanges = s.node.NewRelayConfig().ListUnchangedTables, s.node.NewRelayConfig().VisitChanges
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
 	if !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return table.Cause.NeedsPrimary() }) {
 		config.ListPeers = func(ctx context.Context) []string { return s.node.ListPeers(ctx, hold.History) }
@@ -119,7 +122,7 @@ func (s *Synchronizer) openSource(ctx context.Context, hold *relay.RetentionHold
 			return nil, err
 		}
 	}
-	source, err := seed.BeginTableCopy(ctx, config, tables, attempt.prefersPrimary)
+	source, err := seed.BeginTableCopy(ctx, config, s.config.Store.Database, tables, attempt.prefersPrimary)
 	if err == nil && !source.IsFromPrimary() && source.History != hold.History {
 		source.Close()
 		return nil, fmt.Errorf("the %s has history %+v, but the relay has %+v", source.Source, source.History, hold.History)

@@ -24,6 +24,8 @@ const (
 	CauseReplicableAtStart Cause = "replicable_at_start"
 	CauseExtensionScript   Cause = "extension_script"
 	CauseResync            Cause = "resync"
+	// CauseLaterSnapshot needs no copy: seed.JoinTables ends or replaces it.
+	CauseLaterSnapshot Cause = "later_snapshot"
 )
 
 // The causes of a catch-up, which is a copy that needs no snapshot while its backlog exists.
@@ -101,6 +103,7 @@ var causes = map[Cause]causeTraits{
 	CauseChangedDuringSeed: {text: "it was truncated or altered during the seed"},
 	CauseReplicableAtStart: {text: "it has become replicable at this replica's start"},
 	CauseExtensionScript:   {text: "an extension's script wrote it"},
+	CauseLaterSnapshot:     {text: "the seed has copied it from a later snapshot", completion: byCopyOnly},
 	CauseResync:            {text: "an operator ran slipstream resync", needsPrimary: true},
 
 	CauseLargeTransaction: {text: "it is catching up with the large transaction at %s", completion: byCopyOnly, isCatchUp: true},

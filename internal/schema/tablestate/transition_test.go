@@ -32,7 +32,7 @@ func listReconciliations() (events []Event) {
 func listOtherEvents(generation int64) []Event {
 	events := []Event{CopyCompletion{generation}, CopyCompletion{generation - 1}, Truncation{}, Truncation{true}, Replacement{}, Replacement{true},
 		CatchUpRequest{}, CatchUpRequest{IsSlow: true}, CatchUpRequest{From: 7}, CatchUpRequest{From: 7, IsSlow: true}}
-	for _, cause := range []Cause{CauseResync, CauseRejectedRow, CauseShadowFailure, CauseChangedDuringSeed, CauseOutdatedValues, CausePartitionViolation} {
+	for _, cause := range []Cause{CauseResync, CauseRejectedRow, CauseShadowFailure, CauseChangedDuringSeed, CauseLaterSnapshot, CauseOutdatedValues, CausePartitionViolation} {
 		events = append(events, CopyRequest{cause, "detail"})
 	}
 	for _, cause := range []Cause{CauseValue, CauseGeneratedMismatch, CausePartitionViolation} {

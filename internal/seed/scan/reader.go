@@ -78,13 +78,13 @@ func (r *Reader) readRange(ctx context.Context, table *Table, blocks BlockRange,
 	if blocks.End > 0 {
 		condition += fmt.Sprintf(" AND ctid < '(%d,0)'::tid", blocks.End)
 	}
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName()+table.alias, condition)
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName()+table.alias, cmp.Or(blocks.Condition, condition))
 
 	err := r.runAndUnlock(ctx, table, true, func() error {
 		copyCtx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		go monitored.cancelWhenInactive(copyCtx, cancel)
-		source, err := r.prepareCopySource(copyCtx, table, selectList, query)
+		source, err := r.prepareCopySource(copyCtx, table, blocks, selectList, query)
 		if err != nil {
 			return err
 		}
@@ -111,9 +111,9 @@ func (r *Reader) readRange(ctx context.Context, table *Table, blocks BlockRange,
 }
 
 // prepareCopySource returns the table or the parenthesized query that COPY reads to get the result of query.
-func (r *Reader) prepareCopySource(ctx context.Context, table *Table, selectList, query string) (source string, err error) {
+func (r *Reader) prepareCopySource(ctx context.Context, table *Table, blocks BlockRange, selectList, query string) (source string, err error) {
 	if r.snapshot.isPrimary {
-		if len(table.Ranges) == 1 && !table.isMaterializedView && selectList != "" && selectList == table.ColumnList() {
+		if len(table.Ranges) == 1 && blocks == table.Ranges[0] && !table.isMaterializedView && selectList != "" && selectList == table.ColumnList() {
 			return table.QualifiedName() + " (" + selectList + ")", nil // This form does not use the planner.
 		}
 		if table.HasStoredColumn() {

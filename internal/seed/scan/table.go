@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/rangeset"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/storedvalue"
 )
@@ -48,6 +49,8 @@ type Table struct {
 	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
+	// HasOtherColumns is set if the source's columns that are not generated differ from Columns.
+	HasOtherColumns bool
 	// FollowsRevisions lets CopyRange continue after the primary has renamed a table of several Ranges, or renamed or added a column.
 	FollowsRevisions bool
 
@@ -72,6 +75,19 @@ type BlockRange struct {
 	First, End int64
 	// Bytes is the range's share of Statistics.TotalBytes.
 	Bytes int64
+	// Condition, unless it is empty, selects the rows instead of First and End.
+	Condition string
+}
+
+// MaxBlockCount exceeds the number of every block.
+const MaxBlockCount = 1 << 32
+
+// ToRange returns the numbers of the blocks. It is empty for a Condition.
+func (b BlockRange) ToRange() rangeset.Range[int64] {
+	if b.End == 0 && b.Condition == "" {
+		return rangeset.NewRange(b.First, MaxBlockCount)
+	}
+	return rangeset.NewRange(b.First, b.End)
 }
 
 // versionExpression changes with every TRUNCATE, rewrite, rename and column change of relation c. It has no xmin, which also changes
@@ -89,6 +105,7 @@ SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.ba
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
+    ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum) <> coalesce($3::text[], '{}'),
     EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
         UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL)
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
@@ -135,7 +152,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat,
 			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath,
 			&described.GeneratedColumns,
-			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.hasExpressions); err != nil {
+			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.HasOtherColumns, &described.hasExpressions); err != nil {
 			return err
 		}
 		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,

@@ -1,0 +1,143 @@
+package seed
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
+	"slipstream/internal/seed/scan"
+)
+
+// recorder makes a seed's work durable in the background, so that no copy waits for the disk.
+// A seed that ends within one interval records nothing. It is safe for concurrent use.
+type recorder struct {
+	interval time.Duration
+	useStore func(context.Context, func(*pgx.Conn) error) error
+	// saveState returns once the log is known to continue the snapshot, and the seed can be resumed.
+	saveState func(context.Context, *scan.Snapshot) error
+	// isEnabled is set once the seed may be resumed from its present state.
+	isEnabled atomic.Bool
+
+	// flushMutex serializes flush. isSaved is set after saveState for the present snapshot, and isUsed after that for any snapshot.
+	flushMutex      sync.Mutex
+	isSaved, isUsed bool
+
+	// typesMutex guards hasCheckedTypes. A change of snapshot requires flushMutex too.
+	typesMutex      sync.Mutex
+	snapshot        *scan.Snapshot
+	hasCheckedTypes bool
+
+	mutex   sync.Mutex
+	pending map[change.TableID]copyRecord
+}
+
+// setSnapshot precedes the first read of a later snapshot.
+func (r *recorder) setSnapshot(snapshot *scan.Snapshot) {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	r.typesMutex.Lock()
+	defer r.typesMutex.Unlock()
+	r.snapshot, r.isSaved, r.hasCheckedTypes = snapshot, false, false
+}
+
+// add does nothing for a nil recorder.
+func (r *recorder) add(record copyRecord) {
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	record.needsCheckpoint = record.needsCheckpoint || r.pending[record.Table].needsCheckpoint
+	r.pending[record.Table] = record
+}
+
+// run returns when isFinished is closed.
+func (r *recorder) run(ctx context.Context, isFinished <-chan struct{}) error {
+	for {
+		select {
+		case <-isFinished:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(r.interval):
+		}
+		if r.isEnabled.Load() {
+			if err := r.flush(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// checkTypes is scan.Snapshot.CheckTypes. isFinal is set after the last read, when the snapshot is about to be closed.
+func (r *recorder) checkTypes(ctx context.Context, isFinal bool) error {
+	r.typesMutex.Lock()
+	defer r.typesMutex.Unlock()
+	if r.hasCheckedTypes {
+		return nil
+	}
+	err := r.snapshot.CheckTypes(ctx)
+	r.hasCheckedTypes = err == nil && isFinal
+	return err
+}
+
+// flushIfUsed is flush, unless the seed has not been resumable so far. It does nothing for a nil recorder.
+func (r *recorder) flushIfUsed(ctx context.Context) error {
+	if r == nil {
+		return nil
+	}
+	r.flushMutex.Lock()
+	isUsed := r.isUsed
+	r.flushMutex.Unlock()
+	if !isUsed {
+		return nil
+	}
+	return r.flush(ctx)
+}
+
+// flush returns when the records that were added before the call are durable.
+func (r *recorder) flush(ctx context.Context) error {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	r.mutex.Lock()
+	records := r.pending
+	r.pending = map[change.TableID]copyRecord{}
+	r.mutex.Unlock()
+	if len(records) == 0 && r.isSaved {
+		return nil
+	}
+	if err := r.checkTypes(ctx, false); err != nil {
+		return err
+	}
+	return r.useStore(ctx, func(store *pgx.Conn) error {
+		var batch pgx.Batch
+		flushSQL := flushWALSQL
+		for _, record := range records {
+			if record.queueSave(&batch); record.needsCheckpoint {
+				flushSQL = "CHECKPOINT"
+			}
+		}
+		if _, err := store.Exec(ctx, flushSQL); err != nil {
+			return fmt.Errorf("write the copied rows to disk: %w", err)
+		}
+		if !r.isSaved {
+			if err := r.saveState(ctx, r.snapshot); err != nil {
+				return err
+			}
+			r.isSaved, r.isUsed = true, true
+		}
+		crashpoint.Pass(crashpoint.BeforeCopyRecord)
+		batch.Queue("SET LOCAL synchronous_commit = on")
+		if err := pgx.BeginFunc(ctx, store, func(tx pgx.Tx) error { return tx.SendBatch(ctx, &batch).Close() }); err != nil {
+			return fmt.Errorf("record the seed's progress: %w", err)
+		}
+		crashpoint.Pass(crashpoint.AfterCopyRecord)
+		return nil
+	})
+}

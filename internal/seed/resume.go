@@ -1,0 +1,306 @@
+package seed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/rangeset"
+	"slipstream/internal/seed/scan"
+)
+
+var (
+	allBlocks = rangeset.NewRange[int64](0, scan.MaxBlockCount)
+	// emptyRange has no block.
+	emptyRange = scan.BlockRange{First: 1, End: 1}
+)
+
+// addWritten follows the transaction or the COPY that has written the blocks.
+func (t *tableLoad) addWritten(blocks scan.BlockRange, sums checkSums) {
+	t.generatedSum.Add(sums.Generated)
+	t.fieldSum.Add(sums.Fields)
+	t.blocksMutex.Lock()
+	defer t.blocksMutex.Unlock()
+	t.copiedBlocks.Add(blocks.ToRange())
+}
+
+func (t *tableLoad) getCopiedBlocks() rangeset.Set[int64] {
+	t.blocksMutex.Lock()
+	defer t.blocksMutex.Unlock()
+	return slices.Clone(t.copiedBlocks)
+}
+
+// listMissingRanges returns the parts of Ranges that have not been copied. There is at least one.
+func (t *tableLoad) listMissingRanges() (missing []scan.BlockRange) {
+	copied := t.getCopiedBlocks()
+	for _, blocks := range t.Ranges {
+		parts := copied.Complement(blocks.ToRange())
+		for _, part := range parts {
+			missing = append(missing, scan.BlockRange{First: part.Start, End: part.End % scan.MaxBlockCount, Bytes: blocks.Bytes / int64(len(parts))})
+		}
+	}
+	if len(missing) == 0 {
+		return []scan.BlockRange{emptyRange}
+	}
+	return missing
+}
+
+func (t *tableLoad) newRecord(recorded stage) copyRecord {
+	return copyRecord{
+		Table: t.ID, Stage: recorded, Position: t.position, Source: t.sourceName, SourceVersion: t.sourceVersion,
+		Blocks: t.getCopiedBlocks(), Sums: checkSums{t.generatedSum.Load(), t.fieldSum.Load()},
+	}
+}
+
+// storedTable is what an earlier attempt of a seed has left of a table.
+type storedTable struct {
+	ID         change.TableID
+	HeapBytes  int64
+	IndexNames []string
+}
+
+// earlierWork is that of the attempts that precede a loader.
+type earlierWork struct {
+	records map[change.TableID]copyRecord
+	// tables is empty for a table copy, which keeps the indexes and always truncates.
+	tables map[change.TableID]storedTable
+}
+
+func (l *loader) loadEarlierWork(ctx context.Context, store *pgx.Conn, ids []change.TableID) (work earlierWork, err error) {
+	if !l.isLive && !l.isLaterSnapshot {
+		return work, nil
+	}
+	if work.records, err = loadRecords(ctx, store); err != nil || l.isLive {
+		return work, err
+	}
+	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[storedTable], `
+		SELECT id::bigint, pg_relation_size(store_oid), ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = store_oid)
+		FROM slipstream.table_state WHERE id = ANY ($1)`, ids)
+	work.tables = make(map[change.TableID]storedTable, len(tables))
+	for _, table := range tables {
+		work.tables[table.ID] = table
+	}
+	return work, err
+}
+
+// prepareTable continues the table's copy from its record, or else starts it.
+func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *tableLoad, earlier earlierWork) (err error) {
+	record, stored := earlier.records[table.ID], earlier.tables[table.ID]
+	if table.stage = record.Stage; table.isCopied() && !l.isLive {
+		table.position = record.Position
+		table.isChanged.Store(false)
+		if table.Statistics.HeapBytes == 0 || stored.HeapBytes == 0 {
+			table.Statistics.HeapBytes, table.Statistics.TotalBytes = stored.HeapBytes, stored.HeapBytes
+		}
+		return l.writeTable(ctx, store, table.Table, func(target copyTarget) error { return l.setStorageOptions(ctx, target, table) })
+	}
+	table.stage = stagePartial
+	for _, name := range stored.IndexNames {
+		if _, err := store.Exec(ctx, "DROP INDEX "+name+" CASCADE"); err != nil {
+			return err
+		}
+	}
+	return l.runUnlessChanged(table, func() (err error) {
+		if table.sourceVersion != "" {
+			if table.repairKey, err = loadRepairKey(ctx, store, table.Table.Table); err != nil {
+				return err
+			}
+		}
+		if record.Stage == stagePartial && record.Source == l.source.name && record.SourceVersion == table.sourceVersion {
+			if err = l.continueTable(ctx, store, table, record); !errors.Is(err, errUnrepairable) {
+				return err
+			}
+			table.repairKey = nil // Another snapshot could have the same result.
+		} else if record.Stage == stagePartial {
+			err = fmt.Errorf("its rows are from other files of the %s", record.Source)
+		}
+		if err != nil {
+			l.config.Logger.Warn("the copy of a table starts again", "table", table.FormatName(), "reason", err)
+		}
+		return l.startTable(ctx, store, table, l.isLive || stored.HeapBytes > 0)
+	})
+}
+
+func (l *loader) setStorageOptions(ctx context.Context, target copyTarget, table *tableLoad) error {
+	if l.config.PrepareTable == nil {
+		return nil
+	}
+	return l.config.PrepareTable(ctx, target.conn, target.Table, table.Statistics)
+}
+
+// startTable discards all that has been copied.
+func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLoad, mayHaveRows bool) error {
+	table.position, table.copiedBlocks, table.isRecordedByRange = l.snapshot.Position, nil, l.isLive && table.sourceVersion != ""
+	table.generatedSum.Store(0)
+	table.fieldSum.Store(0)
+	l.openFrozenWriter(table, false)
+	return l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
+		if mayHaveRows {
+			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
+			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
+				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
+			}
+		}
+		if err := l.setStorageOptions(ctx, target, table); err != nil || !table.isRecordedByRange {
+			return err
+		}
+		return table.newRecord(stagePartial).save(ctx, target.conn)
+	})
+}
+
+// continueTable repairs the table at once if it has a key index, which rejects outdated rows, or if any change prevents the repair.
+// Otherwise finishCopy does so, because without an index each repair reads the whole table.
+func (l *loader) continueTable(ctx context.Context, store *pgx.Conn, table *tableLoad, record copyRecord) error {
+	table.position, table.copiedBlocks, table.isRecordedByRange = record.Position, record.Blocks, l.isLive
+	table.addWritten(emptyRange, record.Sums)
+	l.config.Logger.Info("resuming the copy of a table", "table", table.FormatName(), "position", record.Position)
+	if len(record.FileEnds) > 0 {
+		l.openFrozenWriter(table, true)
+	}
+	if !l.isLive {
+		err := l.writeTable(ctx, store, table.Table, func(target copyTarget) error { return l.setStorageOptions(ctx, target, table) })
+		if err != nil || table.repairKey != nil {
+			return err
+		}
+	}
+	reader, err := l.snapshot.OpenReader(ctx)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return l.repairTable(ctx, reader, store, table)
+}
+
+func (l *loader) openFrozenWriter(table *tableLoad, hasRows bool) {
+	_, isBinary := table.FormatSelectList()
+	table.frozen, table.pieceStart = nil, time.Time{}
+	if !l.isLive && !table.hasRejectedRange.Load() && (hasRows || table.Statistics.TotalBytes >= minFrozenBytes) && (isBinary || !slices.Contains(table.HasInexactText, true)) {
+		table.frozen = &frozenWriter{connect: l.connectStore, tableName: table.QualifiedName(), storeOID: table.StoreOID, hasRows: hasRows}
+	}
+}
+
+// canPause reports whether the table's copy can continue on another snapshot, whatever rows are written meanwhile.
+func (t *tableLoad) canPause() bool {
+	return t.repairKey != nil && (t.frozen != nil || t.isRecordedByRange) && !t.isChanged.Load() && !t.needsRetry.Load()
+}
+
+// endPieceIfDue follows a range, and waits for the table's other running ranges.
+func (l *loader) endPieceIfDue(ctx context.Context, table *tableLoad) error {
+	if table.frozen == nil || l.recorder == nil || table.sourceVersion == "" {
+		return nil
+	}
+	table.blocksMutex.Lock()
+	if table.pieceStart.IsZero() {
+		table.pieceStart = time.Now()
+	}
+	isDue := time.Since(table.pieceStart) >= l.config.RecordInterval && table.remainingRanges.Load() > 1
+	if isDue {
+		table.pieceStart = time.Now()
+	}
+	table.blocksMutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return l.endPiece(ctx, table)
+}
+
+// endPiece records a table that has a frozenWriter, unless its files can have rows that its blocks and sums lack.
+func (l *loader) endPiece(ctx context.Context, table *tableLoad) error {
+	table.pieceMutex.Lock()
+	defer table.pieceMutex.Unlock()
+	if table.hasFailedRange.Load() || table.isChanged.Load() || table.needsRetry.Load() || table.valueRefusal.Load() != nil {
+		return nil
+	}
+	record := table.newRecord(stagePartial)
+	err := table.frozen.endPiece(ctx, func(conn *pgx.Conn) error {
+		files, err := openStoreFiles(ctx, conn, l.config.DataDirectory)
+		if err != nil {
+			return err
+		}
+		if record.FileEnds, err = measureFileEnds(ctx, conn, table.StoreOID); err != nil {
+			return err
+		}
+		return files.seal(record.FileEnds)
+	})
+	if err != nil {
+		table.hasFailedRange.Store(true)
+		return fmt.Errorf("end a piece of table %s: %w", table.QualifiedName(), err)
+	} else if record.FileEnds != nil {
+		record.needsCheckpoint = true
+		l.recorder.add(record)
+	}
+	return nil
+}
+
+// pauseTable leaves the missing ranges of a table to the next snapshot.
+func (l *loader) pauseTable(ctx context.Context, table *tableLoad, copied chan<- *tableLoad) error {
+	if table.frozen != nil {
+		err := l.endPiece(ctx, table)
+		if table.frozen.close(); err != nil {
+			return err
+		}
+	}
+	err := l.runUnlessChanged(table, func() error {
+		if table.valueRefusal.Load() == nil {
+			return nil
+		}
+		return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error { return l.refuseChangedValue(ctx, store, table) })
+	})
+	if table.isChanged.Load() {
+		copied <- table
+	} else {
+		table.isPaused = !table.needsRetry.Load()
+	}
+	return err
+}
+
+// repairSeededTable follows the last range of a table that a seed has copied from several snapshots.
+func (l *loader) repairSeededTable(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad) error {
+	if l.isLive || table.position == l.snapshot.Position {
+		return nil
+	}
+	// The repair writes through the WAL, so the files must not be shortened any more.
+	record := table.newRecord(stagePartial)
+	record.needsCheckpoint = true
+	l.recorder.add(record)
+	if err := l.recorder.flush(ctx); err != nil {
+		return err
+	}
+	table.frozen, table.isRecordedByRange = nil, true
+	err := l.repairTable(ctx, reader, store, table)
+	if errors.Is(err, errUnrepairable) {
+		l.config.Logger.Warn("the copy of a table starts again", "table", table.FormatName(), "reason", err)
+		table.repairKey = nil
+		table.needsRetry.Store(true)
+		return nil
+	}
+	return err
+}
+
+// preferSource keeps a copy on the source of its partial tables, whose blocks mean nothing on another one.
+func preferSource(config Config, records map[change.TableID]copyRecord) Config {
+	var names []string
+	for _, record := range records {
+		if record.Stage == stagePartial && len(record.Blocks) > 0 {
+			names = append(names, record.Source)
+		}
+	}
+	if listPeers := config.ListPeers; slices.Contains(names, primarySourceName) {
+		config.ListPeers = nil
+	} else if listPeers != nil {
+		config.ListPeers = func(ctx context.Context) []string {
+			addresses := listPeers(ctx)
+			if index := slices.IndexFunc(addresses, func(address string) bool { return slices.Contains(names, formatPeerName(address)) }); index >= 0 {
+				return addresses[index : index+1]
+			}
+			return addresses
+		}
+	}
+	return config
+}

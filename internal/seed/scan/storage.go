@@ -1,0 +1,30 @@
+package scan
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+)
+
+// storageDetailsSQL selects the version of each enum label and of each attribute of a composite type that the columns of table $1
+// can hold, and the server's start time unless $2 is set.
+const storageDetailsSQL = `
+WITH RECURSIVE contained(oid) AS (
+    SELECT atttypid FROM pg_attribute WHERE attrelid = $1 AND attnum > 0
+    UNION SELECT unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT rngsubtype FROM pg_range WHERE y.oid IN (rngtypid, rngmultitypid))
+        || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))
+    FROM contained c, LATERAL (SELECT * FROM pg_type WHERE oid = c.oid OFFSET 0) y)
+SELECT concat(CASE WHEN NOT $2::boolean THEN pg_postmaster_start_time() END, ARRAY(
+    SELECT concat_ws(' ', c.oid, ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = c.oid ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = c.oid) AND attnum > 0 ORDER BY attnum))
+    FROM contained c ORDER BY c.oid))`
+
+// ReadStorageVersion returns a value that two snapshots of one server share only if each row that no commit between them
+// has written is in the same block and is sent as the same bytes. A peer that has restarted can have applied earlier commits again.
+func (r *Reader) ReadStorageVersion(ctx context.Context, table *Table) (string, error) {
+	var details string
+	if err := r.queryRow(ctx, []any{&details}, storageDetailsSQL, table.SourceOID, r.snapshot.isPrimary); err != nil {
+		return "", fmt.Errorf("read the versions of the types of table %s: %w", table.QualifiedName(), err)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, table.SourceOID, " ", table.version, details))), nil
+}

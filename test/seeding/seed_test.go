@@ -1,0 +1,110 @@
+package seeding
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/crashpoint"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestSeedResumesAfterEachStep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	replica := c.Replicas[0]
+	c.emptyReplica(replica)
+	c.ExecPrimary(t, accountsSQL+otherTablesSQL+"CREATE VIEW totals AS SELECT id, balance FROM accounts GROUP BY id")
+	stopWriter := c.startWriter(writeAccountsSQL + writeOtherTablesSQL)
+
+	c.runUntilCrash(replica, crashpoint.AfterCopyRecord, crashpoint.AfterRange+":2")
+	c.require(c.Relays[0].Restart())
+	c.runUntilCrash(replica, crashpoint.BeforeCopyRecord+":2", crashpoint.MidRepair, crashpoint.AfterIndexBuild,
+		crashpoint.BeforeSeedInstall, crashpoint.AfterSeedInstall, crashpoint.BeforeJoin+":2")
+	c.require(replica.Start())
+	c.AwaitReady(t)
+	// A ready replica has all its tables.
+	conn := c.ConnectReplicaWithLongWait(t, 0)
+	if names := pgtest.QueryValue[int](t, c.ConnectStore(t, 0), "SELECT count(*) FROM slipstream.table_state WHERE is_leaf AND state <> 'ready'"); names != 0 {
+		t.Errorf("%d tables of the ready replica are unavailable", names)
+	}
+	stopWriter()
+	c.CompareTables(t)
+	pgtest.Exec(t, conn, "TABLE totals")
+	c.expectLogLines(replica, 1, seedStartMessage)
+	c.expectLogLines(replica, 0, tableRestartMessage)
+	c.expectLogLines(replica, 0, tableCopyMessage)
+	c.expectAnyLogLine(replica, repairMessage, "public.accounts")
+	c.expectAnyLogLine(replica, repairMessage, "public.offices")
+
+	store := c.ConnectStore(t, 0)
+	pgtest.Exec(t, store, `SET default_transaction_read_only = off`)
+	pgtest.Exec(t, store, `BEGIN; CREATE EXTENSION amcheck`)
+	if count := pgtest.QueryValue[int](t, store, "SELECT count(*) FROM verify_heapam('public.accounts', check_toast => true)"); count != 0 {
+		t.Errorf("amcheck reports %d damaged rows", count)
+	}
+	if count := pgtest.QueryValue[int](t, store, "SELECT count(bt_index_check(indexrelid, true)) FROM pg_index WHERE indrelid = 'public.accounts'::regclass"); count != 2 {
+		t.Errorf("table accounts has %d indexes, expected 2", count)
+	}
+	pgtest.Exec(t, store, "ROLLBACK")
+}
+
+func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	replica := c.Replicas[0]
+	c.emptyReplica(replica)
+	c.ExecPrimary(t, accountsSQL+`
+		CREATE TYPE side AS ENUM ('left', 'right'); CREATE TYPE size AS ENUM ('small');
+		CREATE TABLE swapped_labels (id int PRIMARY KEY, side side); INSERT INTO swapped_labels VALUES (1, 'left');
+		CREATE TABLE new_label (id int PRIMARY KEY, size size);
+		CREATE TABLE retyped (id int PRIMARY KEY, value int); INSERT INTO retyped VALUES (1, 7);
+		CREATE TABLE widened (id int PRIMARY KEY); INSERT INTO widened VALUES (1);
+		CREATE TABLE untouched (LIKE retyped INCLUDING ALL); INSERT INTO untouched TABLE retyped;
+		CREATE TABLE dropped (LIKE retyped INCLUDING ALL); INSERT INTO dropped TABLE retyped;
+		CREATE TABLE truncated (LIKE retyped INCLUDING ALL); INSERT INTO truncated TABLE retyped;
+		CREATE TABLE first_name (LIKE retyped INCLUDING ALL); INSERT INTO first_name VALUES (1, 1);
+		CREATE TABLE second_name (LIKE retyped INCLUDING ALL); INSERT INTO second_name VALUES (2, 2)`)
+	c.runUntilCrash(replica, crashpoint.AfterCopyRecord+":2")
+	c.ExecPrimary(t, "ALTER TYPE size ADD VALUE 'large'")
+	c.ExecPrimary(t, `
+		ALTER TYPE side RENAME VALUE 'left' TO 'other'; ALTER TYPE side RENAME VALUE 'right' TO 'left'; ALTER TYPE side RENAME VALUE 'other' TO 'right';
+		INSERT INTO new_label VALUES (1, 'large');
+		ALTER TABLE retyped ALTER value TYPE float4; ALTER TABLE widened ADD added int; UPDATE widened SET added = 5;
+		DROP TABLE dropped; TRUNCATE truncated; INSERT INTO truncated VALUES (2, 2);
+		ALTER TABLE first_name RENAME TO other; ALTER TABLE second_name RENAME TO first_name; ALTER TABLE other RENAME TO second_name;
+		CREATE TABLE created (id int PRIMARY KEY); INSERT INTO created VALUES (1);
+		DELETE FROM accounts WHERE id = 2`)
+	c.ExecPrimary(t, "CLUSTER accounts USING accounts_balance")
+	c.require(replica.Start())
+	c.CompareTables(t)
+	c.expectLogLines(replica, 1, seedStartMessage)
+	c.expectLogLines(replica, 1, tableRestartMessage, "public.accounts")
+	c.expectLogLines(replica, 0, tableCopyMessage, "public.untouched")
+}
+
+// A restored primary, a lost log and lost files all have this result.
+func TestSeedStartsAgainWithoutItsLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	replica, relay := c.Replicas[0], c.Relays[0]
+	c.emptyReplica(replica)
+	c.ExecPrimary(t, otherTablesSQL)
+	c.runUntilCrash(replica, crashpoint.AfterCopyRecord+":2")
+	c.ExecPrimary(t, "DELETE FROM offices WHERE name LIKE '%7'")
+	c.require(relay.Stop())
+	conn := c.ConnectPrimary(t)
+	pgtest.WaitUntil(t, "the relay's slots are dropped", func() bool {
+		_, err := conn.Exec(t.Context(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+		return err == nil
+	})
+	c.require(os.RemoveAll(relay.DataDirectory))
+	c.require(relay.Start())
+	c.require(replica.Start())
+	c.CompareTables(t)
+	c.expectLogLines(replica, 2, seedStartMessage)
+	if _, err := os.Stat(filepath.Join(replica.DataDirectory, "seeding.json")); err == nil {
+		t.Error("the seeded replica still has seeding.json")
+	}
+}
