@@ -28,6 +28,20 @@ type RouterStatus struct {
 	// PinnedClients counts the idle clients that keep a connection, because their state cannot be reproduced on another.
 	PinnedClients int64         `json:"pinned_clients"`
 	Replicas      []RouteStatus `json:"replicas"`
+	// Primary is nil for a router that serves only reads.
+	Primary *PrimaryRouteStatus `json:"primary,omitempty"`
+}
+
+// PrimaryRouteStatus describes a router's use of the primary.
+type PrimaryRouteStatus struct {
+	// Address is that of the latest successful login. Reason is set if no host has accepted a later one.
+	Address           string `json:"address"`
+	Reason            string `json:"reason,omitempty"`
+	Connections       int    `json:"connections"`
+	ActiveConnections int    `json:"active_connections"`
+	WaitingClients    int    `json:"waiting_clients"`
+	Transactions      uint64 `json:"transactions"`
+	FallbackReads     uint64 `json:"fallback_reads"`
 }
 
 // RouteState is how a router sees a replica.

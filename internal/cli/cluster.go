@@ -25,6 +25,7 @@ DIR/cluster.json lists the DSNs, process IDs and admin URLs. A killed node is no
 	flags.Var((*countValue)(&options.ReplicaCount), "replicas", "number of replicas")
 	flags.Var((*countValue)(&options.RelayCount), "relays", "number of relays")
 	flags.Var((*countValue)(&options.RouterCount), "routers", "number of routers, each of which is one address for all replicas")
+	flags.BoolVar(&options.RoutesWrites, "router-writes", false, "start the routers with --primary, so that they accept writes too")
 	flags.Var((*countValue)(&options.BasePort), "base-port", "first of the consecutive loopback ports to use (default: free ports)")
 	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
 	addChoiceFlag(flags, &options.Source, "source", sourceChoices, "how the relays read changes")

@@ -12,7 +12,8 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	config := router.Config{MaxClients: router.DefaultMaxClients, PoolSize: router.DefaultPoolSize}
+	config := router.Config{MaxClients: router.DefaultMaxClients, PoolSize: router.DefaultPoolSize, PrimaryPoolSize: router.DefaultPrimaryPoolSize}
+	readYourWrites := "session"
 	command := &cobra.Command{
 		Use: "router {--relay URL | --replica ADDR} --token-file FILE", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a router: one PostgreSQL address that balances over replicas and hides their faults",
@@ -36,6 +37,13 @@ func newRouterCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.PoolSize), "pool-size", "maximum number of connections to each replica")
 	flags.DurationVar(&config.ConnectTimeout, "connect-timeout", router.DefaultConnectTimeout,
 		"how long a client waits for a replica with a free connection")
+	primary := addPrimaryFlags(flags)
+	flags.Lookup("primary").Usage = "`DSN` or addresses of the primary and its standbys; with it the router accepts writes, as each client's own role"
+	flags.Var((*countValue)(&config.PrimaryPoolSize), "primary-pool-size", "maximum number of connections to the primary")
+	flags.Var((*countValue)(&config.FallbackLimit), "primary-fallback",
+		"maximum number of reads that run on the primary at once because no replica is fresh enough")
+	addChoiceFlag(flags, &readYourWrites, "read-your-writes", []string{"session", "role"},
+		"whose writes through this router a read includes: its connection's, or those of all connections of its role")
 	flags.Func("outage-staleness", "`duration`, such as 10min, by which reads that state no bound may be stale while no replica can be fresh (default off)",
 		func(text string) (err error) {
 			config.OutageStaleness, err = parseOutageStaleness(text)
@@ -60,7 +68,18 @@ func newRouterCommand() *cobra.Command {
 		for index, url := range config.RelayURLs {
 			config.RelayURLs[index] = normalizeURL(url)
 		}
-		config.Logger = log.newLogger(command)
+		config.Logger, config.SharesRoleWrites = log.newLogger(command), readYourWrites == "role"
+		var err error
+		primary.logger = config.Logger
+		if config.PrimaryDSN, err = primary.readOptionalDSN(); err != nil {
+			return err
+		}
+		if config.PrimaryDSN == "" && (config.FallbackLimit > 0 || config.SharesRoleWrites) {
+			return newUsageError("--primary-fallback and --read-your-writes role need --primary")
+		}
+		if config.PrimaryPoolSize <= config.FallbackLimit {
+			return newUsageError("--primary-pool-size (%d) must exceed --primary-fallback (%d)", config.PrimaryPoolSize, config.FallbackLimit)
+		}
 		ignoreHangups()
 		config.Logger.Info("starting a router", "version", getVersion())
 		return router.Run(command.Context(), config)

@@ -215,7 +215,11 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 
 func listRouterNotes(status admin.RouterStatus) []string {
 	unused := slices.DeleteFunc(slices.Clone(status.Replicas), func(route admin.RouteStatus) bool { return route.State == admin.RouteServing })
-	return appendItemNotes(listReasonNotes(status.Reason, status.NextAction), unused, func(route admin.RouteStatus) string {
+	notes := listReasonNotes(status.Reason, status.NextAction)
+	if status.Primary != nil && status.Primary.Reason != "" {
+		notes = append(notes, "its last login on the primary failed: "+status.Primary.Reason)
+	}
+	return appendItemNotes(notes, unused, func(route admin.RouteStatus) string {
 		return fmt.Sprintf("replica %s is %s: %s", route.Address, route.State, route.Reason)
 	})
 }

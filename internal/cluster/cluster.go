@@ -52,6 +52,8 @@ type Options struct {
 	RelayCount, ReplicaCount int
 	// RouterCount must be positive for the replicas to accept any router.
 	RouterCount int
+	// RoutesWrites gives the routers the primary.
+	RoutesWrites bool
 	// BasePort is the first of consecutive loopback ports: one for the primary, then two for each
 	// relay, each replica and each router. With zero the cluster picks free ports.
 	BasePort int

@@ -98,6 +98,9 @@ func (n *Node) getRouterCommand() []string {
 	if len(n.RelayAddresses) > 0 {
 		command = append(command, "--relay", strings.Join(n.RelayAddresses, ","))
 	}
+	if n.cluster.options.RoutesWrites {
+		command = append(command, "--primary-file", n.getPrimaryFilePath())
+	}
 	if len(n.ReplicaAddresses) > 0 {
 		command = append(command, "--replica", strings.Join(n.ReplicaAddresses, ","))
 	}

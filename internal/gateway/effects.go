@@ -58,10 +58,11 @@ const (
 	// altersTrace is set if it names a parameter of traceDefaults, and lowersMessageLevel if a function sends the trace to the client.
 	altersTrace
 	lowersMessageLevel
+	namesWrite
 
 	// handlerEffects matter only through checkHandlers and the trace.
 	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | namesSuperuserParameter |
-		runsAsSuperuser | altersTrace | lowersMessageLevel
+		runsAsSuperuser | altersTrace | lowersMessageLevel | namesWrite
 )
 
 // effectIndex holds the effects that a word gives a statement.
@@ -94,6 +95,8 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	// A rollback undoes their effects as little as it does PREPARE.
 	preparesStatement | runsCommandDirectly | changesSettings: `dblink dblink_exec dblink_connect dblink_connect_u dblink_disconnect
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
+	namesWrite: `insert update delete merge truncate copy create alter drop grant revoke refresh analyze notify share nextval setval
+		currval lastval txid_current pg_current_xact_id`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
 	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,

@@ -2,13 +2,10 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/md5"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
-	"encoding/hex"
 	"regexp"
 	"strings"
 
@@ -48,7 +45,7 @@ func (s *session) checkPassword(database string) bool {
 	} else if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); s.router.hello.Purpose == routerlink.PurposeSession {
 		isCorrect = (!isMD5 || method != hba.MethodSCRAM) && s.checkTicket()
 	} else if isMD5 && method != hba.MethodSCRAM {
-		isCorrect = s.exchangeMD5(hash)
+		isCorrect, s.router.credentials.MD5Hash = s.exchangeMD5(hash), hash
 	} else {
 		isCorrect = s.exchangeSCRAM()
 	}
@@ -83,9 +80,8 @@ func (s *session) makeNonce() []byte {
 
 func (s *session) exchangeMD5(hash string) bool {
 	salt := s.makeNonce()[:4]
-	expected := md5.Sum(append([]byte(hash), salt...))
 	response := s.requestPassword(pgwire.AuthenticationMD5, string(salt))
-	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+pgwire.Terminator)) == 1
+	return subtle.ConstantTimeCompare(response, []byte(pgwire.FormatMD5Response(hash, salt))) == 1
 }
 
 // scramVerifier is a role's stored secret (RFC 5802).
@@ -102,7 +98,7 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 	}
 	// The replicas behind a router share its token, and so show one salt, as they do for an existing role.
 	key := cmp.Or(s.server.routers.token.Load(), s.server.config.MockSaltKey)
-	salt := computeHMAC([]byte(key), "slipstream mock salt "+s.login.name)[:16]
+	salt := pgwire.ComputeHMAC([]byte(key), "slipstream mock salt "+s.login.name)[:16]
 	return scramVerifier{iterations: "4096", salt: base64.StdEncoding.EncodeToString(salt)}
 }
 
@@ -137,19 +133,16 @@ func (s *session) exchangeSCRAM() bool {
 	}
 	transcript := clientFirst + "," + serverFirst + "," + final[1]
 	clientKey := decodeBase64(final[4])
-	subtle.XORBytes(clientKey, clientKey, computeHMAC(verifier.storedKey, transcript))
+	subtle.XORBytes(clientKey, clientKey, pgwire.ComputeHMAC(verifier.storedKey, transcript))
 	if storedKey := sha256.Sum256(clientKey); subtle.ConstantTimeCompare(storedKey[:], verifier.storedKey) != 1 {
 		return false
 	}
+	if s.router.hello.HasPrimary {
+		s.router.credentials = routerlink.Credentials{ClientKey: clientKey, ServerKey: verifier.serverKey}
+	}
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(pgwire.AuthenticationSASLFinal),
-		"v=", base64.StdEncoding.EncodeToString(computeHMAC(verifier.serverKey, transcript)))
+		"v=", base64.StdEncoding.EncodeToString(pgwire.ComputeHMAC(verifier.serverKey, transcript)))
 	return true
-}
-
-func computeHMAC(key []byte, message string) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write([]byte(message))
-	return mac.Sum(nil)
 }
 
 // decodeBase64 returns nil for invalid input.

@@ -25,7 +25,7 @@ type preparedStatement struct {
 	isFromSQL bool
 	// source is the Parse or Query message that created the statement, if the client is a router.
 	source    string
-	signature signature
+	signature routerlink.Signature
 	settings  routerlink.Settings
 }
 

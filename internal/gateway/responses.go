@@ -90,7 +90,7 @@ func (s *session) relayResponse(index int) int {
 	}
 	s.checkReports(index, responseType)
 	if pending.describes != nil {
-		pending.describes.signature.addResponse(responseType, body)
+		pending.describes.signature.AddResponse(responseType, body)
 	}
 	if pending.consume != nil && (responseType == 'D' || responseType == 't') {
 		message := make([]byte, 0, size)

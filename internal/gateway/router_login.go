@@ -73,7 +73,7 @@ func (s *session) acceptRouter(startup *pgwire.Startup) bool {
 
 // computeTicket returns a secret that only the holder of the role's verifier can derive, and that is no password for any server.
 func (s *session) computeTicket() []byte {
-	return computeHMAC([]byte(cmp.Or(s.router.localPassword, s.login.verifier)), "slipstream router ticket "+s.login.name)
+	return pgwire.ComputeHMAC([]byte(cmp.Or(s.router.localPassword, s.login.verifier)), "slipstream router ticket "+s.login.name)
 }
 
 func (s *session) checkTicket() bool {
@@ -87,7 +87,9 @@ func (s *session) finishRouterAuthentication() (isFinished bool) {
 	}
 	grant := routerlink.Grant{DefaultsHash: s.login.defaultsHash, HasLoginTriggers: s.login.policy.HasLoginTriggers}
 	if s.login.hasProvenPassword {
-		grant.Ticket = s.computeTicket()
+		if grant.Ticket = s.computeTicket(); s.router.hello.HasPrimary && s.router.localPassword == "" {
+			grant.Credentials = &s.router.credentials
+		}
 	}
 	s.clientOutput = routerlink.AppendJSON(s.clientOutput, routerlink.TypeGrant, grant)
 	return true

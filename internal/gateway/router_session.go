@@ -24,7 +24,9 @@ const permitTimeout = 5 * time.Second
 type routerSession struct {
 	hello         routerlink.Hello
 	localPassword string
-	permits       chan struct{}
+	// credentials are set by a correct password.
+	credentials routerlink.Credentials
+	permits     chan struct{}
 	// outageStaleness is the value of the latest routerlink.TypeOutage.
 	outageStaleness time.Duration
 	// hasExternalState is set once a statement may have run dblink, or a function may have changed the prepared statements.
@@ -36,7 +38,7 @@ type routerSession struct {
 	settingChanges
 
 	// These describe the requests since the last report.
-	lacksSnapshot, hasReadCatalog, hasReadTypes bool
+	lacksSnapshot, awaitsTableCopy, hasReadCatalog, hasReadTypes bool
 }
 
 func (r *routerSession) isActive() bool { return r.hello.Purpose == routerlink.PurposeSession }
@@ -58,7 +60,7 @@ func (s *session) handleRouterMessage(message []byte) {
 		}
 	case 'H':
 		s.drain()
-		report := routerlink.Report{IsFlush: true, Failure: s.classifyFailure(), IsPinned: s.isPinned()}
+		report := routerlink.Report{IsFlush: true, Failure: s.classifyFailure(), IsPinned: s.isPinned(), NeedsPrimary: s.needsPrimary()}
 		s.clientOutput = report.AppendMessage(s.clientOutput)
 		s.flushClient()
 	case 'P':
@@ -70,9 +72,11 @@ func (s *session) handleRouterMessage(message []byte) {
 
 // attachSession waits until the published snapshot contains all that the router's session has seen. Later snapshots then do too.
 func (s *session) attachSession(attach routerlink.Attach) {
-	if err := s.waitForPoint(attach); err != nil {
-		s.abort(convertError(err))
-		return
+	for _, wait := range []func(routerlink.Attach) error{s.waitForLineage, s.waitForPoint, s.waitForWrite} {
+		if err := wait(attach); err != nil {
+			s.abort(convertError(err))
+			return
+		}
 	}
 	if s.router.hasLocalFormats { // The store can have analyzed a statement again under them, whose constants the next session would get.
 		s.rollbackBlock()
@@ -123,15 +127,21 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	if status.Position >= seen.Position {
 		return nil
 	}
+	return s.waitToAttach(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, MinPosition: seen.Position,
+		WaitTimeout: attach.WaitTimeout}, "position "+seen.Position.String()+", which the session has read or written")
+}
+
+// waitToAttach waits for a snapshot that has what description names.
+func (s *session) waitToAttach(requirement snapshot.FreshnessRequirement, description string) error {
 	if s.rollbackBlock(); !s.readSettings() {
 		return errors.New("could not read the session's settings")
 	}
-	requirement := snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, MinPosition: seen.Position,
-		WaitTimeout: max(s.settings.requirement.WaitTimeout, minAttachWait)}
+	requirement.WaitTimeout = max(requirement.WaitTimeout, s.settings.requirement.WaitTimeout, minAttachWait)
 	s.skipFutileWait(&requirement)
-	err = s.runWait(func(ctx context.Context) error { return publisher.WaitForRequirement(ctx, requirement) })
-	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok && refused.Cause == snapshot.CauseMinPosition {
-		refused.Reason = "its snapshot is before position " + seen.Position.String() + ", which the session has read"
+	err := s.runWait(func(ctx context.Context) error { return s.server.config.Publisher.WaitForRequirement(ctx, requirement) })
+	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok &&
+		(refused.Cause == snapshot.CauseMinPosition || refused.Cause == snapshot.CauseStaleness) {
+		refused.Reason = "its snapshot is before " + description
 	}
 	return err
 }
@@ -173,7 +183,7 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 			executed.Command == statement.CommandPrepare || executed.Command == statement.CommandExecute
 	}
 	found := s.block.Load().latestEffects
-	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
+	return s.checkHiddenWrite(found) && s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
 }
 
 // waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.
@@ -205,7 +215,8 @@ func (s *session) reportToRouter() {
 		return
 	}
 	report := routerlink.Report{Failure: s.classifyFailure(), HasReadCatalog: r.hasReadCatalog, HasReadTypes: r.hasReadTypes}
-	r.lacksSnapshot, r.hasReadCatalog, r.hasReadTypes = false, false, false
+	report.NeedsPrimary = s.needsPrimary()
+	r.lacksSnapshot, r.awaitsTableCopy, r.hasReadCatalog, r.hasReadTypes = false, false, false, false
 	r.hasLocalSettings = r.hasLocalSettings && s.transaction.isExplicit
 	if r.hasChangedSettings && !s.transaction.isExplicit {
 		s.exportSettings(&report)
@@ -214,7 +225,7 @@ func (s *session) reportToRouter() {
 		changed := routerlink.StatementChange{Name: name}
 		delete(r.statementsWithoutSource, name)
 		if prepared := s.statements.entries[name]; prepared != nil {
-			changed.Signature, changed.Settings = prepared.signature.getHash(), prepared.settings
+			changed.Signature, changed.Settings = prepared.signature.GetHash(), prepared.settings
 			if changed.Source = prepared.source; changed.Source == "" {
 				addToSet(&r.statementsWithoutSource, name)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,9 +15,6 @@ import (
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire/routerlink"
 )
-
-// maxPlaceholderCount bounds the custom parameters that a session's reports follow. More pin it.
-const maxPlaceholderCount = 1024
 
 // settingChanges tracks when a routed session's settings have to be read from its backend, and under which names.
 // PostgreSQL lists every setting except the placeholders of custom parameters, whose names the gateway has to collect.
@@ -44,8 +40,6 @@ type settingChanges struct {
 // formatSettingNames are the parameters that give a constant its value. SET TIME ZONE has the name "time".
 var formatSettingNames = []string{"time", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls"}
 
-var placeholderNamePattern = regexp.MustCompile(`^[a-z0-9_$.]{1,127}$`)
-
 func (c *settingChanges) noteCommit() { c.hasUnreportedCommit = c.hasChangedSettings }
 
 func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
@@ -66,7 +60,7 @@ func (c *settingChanges) noteName(name string) {
 		return
 	}
 	c.hasChangedSettings = true
-	if len(c.placeholders) >= maxPlaceholderCount || !placeholderNamePattern.MatchString(name) {
+	if len(c.placeholders) >= statement.MaxPlaceholderCount || !statement.IsPlainSettingName(name) {
 		c.hasUnknownPlaceholder = true
 		return
 	}
@@ -172,7 +166,7 @@ func (s *session) exportSettings(report *routerlink.Report) {
 	}
 }
 
-// queueSettingsQuery reads the assigned settings, including placeholders. Their names need no quoting, because of placeholderNamePattern.
+// queueSettingsQuery reads the assigned settings, including placeholders. Their names need no quoting, because of IsPlainSettingName.
 func (s *session) queueSettingsQuery(placeholders map[string]bool, consume func(routerlink.Setting)) {
 	names := slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(placeholders))
 	s.backend.queueRowQuery("SELECT * FROM slipstream.list_session_settings('{"+strings.Join(names, ",")+"}', ARRAY[slipstream.current_setting('"+
@@ -225,13 +219,6 @@ const listRoutinesSQL = `
 	FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace)
 		AND prorettype <> 'trigger'::regtype`
-
-var (
-	constantNamePattern = regexp.MustCompile(`(?i)\b(?:re)?set\s+(?:(?:session|local)\s+)?([\w$."]*\.[\w$."]+)\s*(?:=|;|$|\sto\b|\sfrom\b)`)
-	// computedNamePattern matches a SET at the start of a command or a string, if its name is incomplete or follows a comment.
-	computedNamePattern = regexp.MustCompile(
-		`(?i)(?:^|['$;\n/]|\b(?:begin|then|else|loop))\s*set\b\s*(?:(?:session|local)\s+)?[\w."]*\s*(?:['$%{+|]|[^\x00-\x7f]|/\*|--|\s\.|\.\s)`)
-)
 
 // loadRoutines returns nil after an error.
 func (s *session) loadRoutines() *routineSettings {
@@ -288,10 +275,10 @@ func (c *catalog) readRoutines(catalogRevision uint64) (routines *routineSetting
 }
 
 func (r *routineSettings) addAssignments(source []byte) {
-	r.computesName = r.computesName || computedNamePattern.Match(source)
-	for _, match := range constantNamePattern.FindAllSubmatch(source, -1) {
-		name := statement.LowerASCII(strings.ReplaceAll(string(match[1]), `"`, ""))
-		if len(r.assignedNames) <= maxPlaceholderCount && !slices.Contains(r.assignedNames, name) {
+	names, computesName := statement.FindSetCommands(source)
+	r.computesName = r.computesName || computesName
+	for _, name := range names {
+		if len(r.assignedNames) <= statement.MaxPlaceholderCount && !slices.Contains(r.assignedNames, name) {
 			r.assignedNames = append(r.assignedNames, name)
 		}
 	}

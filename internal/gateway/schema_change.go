@@ -208,6 +208,7 @@ func (s *session) noteGuardConflict(code string) {
 	if s.attempt.conflict = conflictTableCopy; code == pgerrcode.SerializationFailure {
 		s.attempt.conflict = conflictSchemaChange
 	}
+	s.router.awaitsTableCopy = s.attempt.conflict == conflictTableCopy
 }
 
 // checkPrivilegeError takes a denied privilege for a conflict while the store lacks a part of a commit. It may have that

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"iter"
 
 	"github.com/jackc/pgerrcode"
 )
@@ -82,6 +83,15 @@ func (r *MessageReader) Resize(size int) {
 
 // GetMessageSize returns the size, with its header, of the message that starts data.
 func GetMessageSize(data []byte) int { return 1 + int(binary.BigEndian.Uint32(data[1:])) }
+
+// SplitMessages yields the messages in data, which are complete.
+func SplitMessages(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := data; len(rest) > 0 && yield(rest[:GetMessageSize(rest)]); {
+			rest = rest[GetMessageSize(rest):]
+		}
+	}
+}
 
 // FieldReader decodes a message body. After an error it returns zero values and IsMalformed is set.
 type FieldReader struct {

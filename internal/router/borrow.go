@@ -187,7 +187,8 @@ func (s *session) cancelRequest() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isCanceled.Store(true)
-	if c := s.connection; c != nil && pgwire.SendCancelRequest("tcp", c.replica.address, c.key, cancelTimeout) != nil {
-		c.isTainted = true
+	if c := s.connection; c != nil {
+		network, address := c.getCancelAddress()
+		c.isTainted = pgwire.SendCancelRequest(network, address, c.key, cancelTimeout) != nil || c.isTainted
 	}
 }

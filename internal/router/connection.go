@@ -26,9 +26,12 @@ const (
 
 var processStart = time.Now()
 
-// connection is one connection to a gateway. The session that has borrowed it is its only user.
+// connection is one connection to a gateway or to the primary. The session that has borrowed it is its only user.
 type connection struct {
 	replica *replica
+	// backend is nil unless it is to the primary. hidesStandby is set on any other one whose clients can write.
+	backend      *primaryBackend
+	hidesStandby bool
 	// socket is the TCP connection under conn. Other goroutines only set its read deadline, or close it.
 	socket, conn net.Conn
 	reader       pgwire.MessageReader
@@ -136,10 +139,11 @@ func (s *server) openConnection(r *replica, p *pool, client pgwire.Peer) (c *con
 	defer cancel()
 	defer context.AfterFunc(s.stopped, cancel)()
 	if c, err = s.dialReplica(ctx, r, p.parameters,
-		routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket}); err != nil {
+		routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket, HasPrimary: p.credentials != nil}); err != nil {
 		return nil, nil, err
 	}
 	socket := c.socket
+	c.hidesStandby = p.credentials != nil
 	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	if notices, err = c.readLoginResponses(); !stop() {
 		err = fmt.Errorf("replica %s has stopped answering", r.address)
@@ -164,7 +168,7 @@ func (c *connection) readLoginResponses() (notices []byte, err error) {
 		case 'K':
 			c.key = pgwire.CancelKey{ProcessID: uint32(fields.ReadInt32()), Secret: string(fields.Rest)}
 		case 'S':
-			c.parameters = c.parameters.replace(message)
+			c.noteParameter(message)
 		case 'N':
 			notices = append(notices, message...)
 		case routerlink.TypeReport:
@@ -177,6 +181,21 @@ func (c *connection) readLoginResponses() (notices []byte, err error) {
 			return notices, nil
 		}
 	}
+}
+
+func (c *connection) noteParameter(message []byte) {
+	if c.hidesStandby {
+		message = hideStandby(message)
+	}
+	c.parameters = c.parameters.replace(message)
+}
+
+// getCancelAddress returns where a cancel request for the connection goes.
+func (c *connection) getCancelAddress() (network, address string) {
+	if c.backend != nil {
+		return c.backend.host.network, c.backend.host.address
+	}
+	return "tcp", c.replica.address
 }
 
 // close does not wait for the replica, which ends the session when it reads the end of the stream.

@@ -23,7 +23,11 @@ const (
 	terminationDelay = 4 * probeInterval
 )
 
-var errMismatch = errors.New("its earlier statements give other results there")
+var (
+	errMismatch       = errors.New("its earlier statements give other results there")
+	errExternalEffect = errors.New("the statement may have an effect outside the replica")
+	errPinningState   = errors.New("the statement leaves state that the session could not take to the primary")
+)
 
 // exchange is one request on one connection.
 type exchange struct {
@@ -76,7 +80,7 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 
 func (e *exchange) write(messages []byte) error {
 	c := e.connection
-	if bound := e.session.outageStaleness; bound != c.outageStaleness {
+	if bound := e.session.outageStaleness; bound != c.outageStaleness && c.backend == nil {
 		messages, c.outageStaleness = append(routerlink.AppendOutage(nil, bound), messages...), bound
 	}
 	if len(messages) > 2*maxRequestSize { // The write can block. A deadline ends it for good, so the replica gets more time than for a read.
@@ -111,13 +115,16 @@ func (e *exchange) readMessage() ([]byte, error) {
 		case routerlink.TypePosition:
 			e.point = routerlink.ReadPoint(&fields)
 		case routerlink.TypeExternalEffect:
+			if err := e.session.divertToPrimary(errExternalEffect); err != nil {
+				return nil, err
+			}
 			e.session.routing.NoteExternalEffect()
 			select {
 			case c.replica.permits <- c.key.ProcessID:
 			default: // The gateway fails the statement.
 			}
 		case 'S':
-			c.parameters = c.parameters.replace(message)
+			c.noteParameter(message)
 		case routerlink.TypeReport:
 			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
 				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
@@ -172,6 +179,9 @@ func (e *exchange) fillBuffer(maxSize int) error {
 	if s.server.stopped.Err() != nil {
 		return errShutdown
 	}
+	if c.backend != nil {
+		return &fault{kind: routing.FaultLost, cause: fmt.Errorf("%w: %v", errPrimaryLost, err)}
+	}
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return &fault{kind: e.getLossKind(), cause: fmt.Errorf("the connection to replica %s has ended: %w", c.replica.address, err)}
 	}
@@ -187,7 +197,7 @@ func (e *exchange) fillBuffer(maxSize int) error {
 	} else if e.silentSince = (time.Time{}); c.waitingAt.Load() < int64(e.startedAt.Sub(processStart)) {
 		return nil // The wakeup was for an earlier request.
 	}
-	if action := s.decide(kind, time.Since(e.startedAt)); action != routing.ActionContinue {
+	if action := s.decide(kind, routing.Attempt{Duration: time.Since(e.startedAt)}); action != routing.ActionContinue {
 		return &fault{kind: kind, cause: cause, action: action}
 	}
 	return nil
@@ -210,6 +220,7 @@ func isConnectionLoss(code string) bool {
 func (e *exchange) classifyFatalError(fatal *replicaError) error {
 	lost := &fault{kind: e.getLossKind(), cause: fatal}
 	switch code := fatal.getField('C'); {
+	case e.connection.backend != nil:
 	case code == routerlink.CodeHistoryLost:
 		time.Sleep(terminationDelay) // The probes can trail a replica that has just learned of the primary's restart.
 		if lost.kind = routing.FaultHistory; e.session.routing.ConfirmRestart(e.session.server.fleet.listWitnesses()) {
@@ -306,6 +317,10 @@ func (e *exchange) takeResponses(now time.Time) []byte {
 	s := e.session
 	r := &s.span.responses
 	e.notePoint()
+	if s.span.hasCommit && s.primary.roleWrites != nil {
+		s.primary.roleWrites.NoteCommit(routerlink.Point{}, now, now)
+	}
+	s.span.hasCommit = false
 	s.routing.NoteDelivery(r.delivery, now)
 	held := r.held
 	r.held, r.delivery = held[:0], routing.Delivery{}
@@ -334,10 +349,16 @@ func (e *exchange) checkResponses(isIdle bool) error {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
 	}
 	kind, isRefusal := refusalFaults[e.report.Failure]
+	if !isRefusal && e.report.NeedsPrimary {
+		kind, isRefusal = routing.FaultPrimary, true
+	}
 	if !isRefusal || e.lastError == nil {
+		if e.report.IsPinned && isIdle {
+			return e.session.divertToPrimary(errPinningState)
+		}
 		return nil
 	}
-	if action := e.session.decide(kind, time.Since(e.startedAt)); action != routing.ActionContinue {
+	if action := e.session.decide(kind, routing.Attempt{Duration: time.Since(e.startedAt), NeedsPrimary: e.report.NeedsPrimary}); action != routing.ActionContinue {
 		return &fault{kind: kind, cause: e.lastError, action: action, isConnectionIdle: isIdle && !e.report.IsPinned}
 	}
 	e.session.server.metrics.faults.WithLabelValues(kind.String(), routing.ActionContinue.String()).Inc()
@@ -379,17 +400,9 @@ func (e *exchange) finishGroup(message []byte, isLatest bool) error {
 	if err := e.checkResponses(status == 'I'); err != nil {
 		return err
 	}
-	r.held, s.parameters = c.parameters.appendChanges(r.held, s.parameters), c.parameters
-	r.add(message, message)
-	if e.report.HasSettings || len(e.report.Statements) > 0 {
-		span.reports = append(span.reports, e.report)
-	}
-	span.groupIndex, span.hasTruncatedGroup = len(span.requests), false
-	span.unnamed.delivered, span.unnamed.hasDelivered = span.unnamed.current, true
 	now := time.Now()
-	s.routing.NoteReport(&e.report, now)
-	output := e.takeResponses(now)
-	if s.routing.FinishGroup(status); status == 'I' {
+	output := e.takeGroup(message, now)
+	if status == 'I' {
 		c.replica.transactionCount.Add(1)
 		if c.hasUnnamedStatement = span.unnamed.isOnConnection; s.routing.IsPinned() {
 			s.setParked(true, now)
@@ -400,4 +413,21 @@ func (e *exchange) finishGroup(message []byte, isLatest bool) error {
 	}
 	_, err := s.client.Write(output)
 	return err
+}
+
+// takeGroup returns the held responses through message, a ReadyForQuery, which count as delivered from now on.
+func (e *exchange) takeGroup(message []byte, now time.Time) []byte {
+	s, c := e.session, e.connection
+	span, r := s.span, &s.span.responses
+	r.held, s.parameters = c.parameters.appendChanges(r.held, s.parameters), c.parameters
+	r.add(message, message)
+	if e.report.HasSettings || len(e.report.Statements) > 0 {
+		span.reports = append(span.reports, e.report)
+	}
+	span.groupIndex, span.hasTruncatedGroup = len(span.requests), false
+	span.unnamed.delivered, span.unnamed.hasDelivered = span.unnamed.current, true
+	s.routing.NoteReport(&e.report, now)
+	output := e.takeResponses(now)
+	s.routing.FinishGroup(message[len(message)-1])
+	return output
 }

@@ -73,6 +73,13 @@ func (s *session) logIn() error {
 		return err
 	}
 	s.pool, s.peer.ChannelBinding = server.joinPool(startup.Parameters, s.peer, grant), nil
+	if grant.Credentials != nil && server.primary != nil {
+		s.primary, s.routing.Primary = &primarySession{}, &server.primary.access
+		if server.config.SharesRoleWrites {
+			role := startup.Parameters["user"]
+			s.primary.roleWrites = server.primary.getRoleWrites(role[:min(len(role), pgwire.MaxNameSize)])
+		}
+	}
 	s.routing.BeginRequest()
 	output := pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK))
 	notices, err := s.acquireConnection(nil)
@@ -106,7 +113,8 @@ func (s *session) authenticate(parameters map[string]string) (routerlink.Grant, 
 	}
 	defer s.server.authentications.Release(1)
 	exchange := passwordExchange{client: s.client,
-		hello: routerlink.Hello{Purpose: routerlink.PurposeAuthenticate, Client: s.peer, Nonce: make([]byte, routerlink.NonceSize)}}
+		hello: routerlink.Hello{Purpose: routerlink.PurposeAuthenticate, Client: s.peer, HasPrimary: s.server.primary != nil,
+			Nonce: make([]byte, routerlink.NonceSize)}}
 	_, _ = rand.Read(exchange.hello.Nonce)
 	var lastErr error
 	for deadline := time.Now().Add(s.server.config.ConnectTimeout); ctx.Err() == nil; {

@@ -77,8 +77,8 @@ type monitor struct {
 // monitorReplica returns when ctx ends or the replica is forgotten.
 func (s *server) monitorReplica(ctx context.Context, r *replica) {
 	m := &monitor{server: s, replica: r, endAnswering: func() {}, measuredAt: time.Now()}
-	defer r.connections.closeIdle(func(*connection) bool { return true })
-	defer r.connections.closeActive()
+	defer r.connections.closeIdle(selectAll)
+	defer r.connections.closeActive(selectAll)
 	defer func() { m.endAnswering() }()
 	stopWaking := make(chan struct{})
 	defer close(stopWaking)
@@ -89,7 +89,7 @@ func (s *server) monitorReplica(ctx context.Context, r *replica) {
 			return
 		}
 		m.noteSilence(err)
-		r.connections.closeIdle(func(*connection) bool { return true })
+		r.connections.closeIdle(selectAll)
 		if !slices.Contains(s.config.ReplicaAddresses, r.address) && s.fleet.forgetReplica(r) || !notify.Sleep(ctx, 2*probeInterval) {
 			return
 		}
@@ -105,7 +105,7 @@ func (r *replica) wakeWhileSilent(stop <-chan struct{}) {
 			return
 		case <-ticker.C:
 			if r.getAnsweringContext().Err() != nil {
-				r.connections.wakeActive(func(*connection) bool { return true })
+				r.connections.wakeActive(selectAll)
 			}
 		}
 	}
@@ -173,13 +173,13 @@ func (m *monitor) readStatus(c *connection, roundTrip time.Duration) (status rou
 func (m *monitor) noteSilence(cause error) {
 	m.updateHealth(func(h *health) { h.IsServing, h.isAnswering, h.reason = false, false, cause.Error() })
 	m.endAnswering()
-	m.replica.connections.wakeActive(func(*connection) bool { return true })
+	m.replica.connections.wakeActive(selectAll)
 }
 
 func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTrip time.Duration) {
 	r, now := m.replica, time.Now()
-	if config := &m.server.config; status.Revision < routerlink.Revision && config.OutageStaleness > 0 {
-		status.Reason = "its release lacks the support for --outage-staleness"
+	if config := &m.server.config; status.Revision < routerlink.Revision && (config.OutageStaleness > 0 || config.PrimaryDSN != "") {
+		status.Reason = "its release does not support --outage-staleness and --primary"
 	}
 	if r.getAnsweringContext().Err() != nil {
 		answering, cancel := context.WithCancel(context.Background())
@@ -192,7 +192,7 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 	m.updateHealth(func(h *health) {
 		h.IsServing, h.isAnswering, h.reason, h.knownAt = status.Reason == "", true, status.Reason, now
 		h.Previous, h.Point, h.RoundTrip, h.Load = h.Point, status.Point, roundTrip, h.Load+weight*(load-h.Load)
-		h.HeartbeatSilence = status.HeartbeatSilence
+		h.HeartbeatSilence, h.Forks = status.HeartbeatSilence, status.Forks
 		h.TypeOIDs = routing.TypeOIDs{IsPrimary: status.HasPrimaryTypeOIDs, Replica: r.id, SeedID: status.SeedID}
 		if h.Staleness, h.DefaultMaxStaleness = routing.UnknownStaleness, status.DefaultMaxStaleness; status.Staleness != nil {
 			h.Staleness = *status.Staleness

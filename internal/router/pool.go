@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type pool struct {
 	key        string
 	parameters map[string]string
 	ticket     []byte
+	// credentials is nil if its clients cannot use the primary.
+	credentials *routerlink.Credentials
 	// sessionCount is written under the server's mutex.
 	sessionCount atomic.Int64
 }
@@ -34,11 +37,11 @@ type pool struct {
 func (s *server) joinPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
 	parts := []string{client.Address.String(), client.TLSVersion, client.TLSCipher, grant.DefaultsHash,
 		pgwire.EncodeUint32(uint32(len(grant.Ticket))),
-		string(grant.Ticket)}
+		string(grant.Ticket), strconv.FormatBool(grant.Credentials != nil)}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		parts = append(parts, name, parameters[name])
 	}
-	joined := &pool{key: strings.Join(parts, pgwire.Terminator), parameters: parameters, ticket: grant.Ticket}
+	joined := &pool{key: strings.Join(parts, pgwire.Terminator), parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if existing := s.pools[joined.key]; existing != nil && !grant.HasLoginTriggers {
@@ -68,7 +71,9 @@ func (s *server) leavePool(left *pool) {
 type connectionSet struct {
 	mutex            sync.Mutex
 	limit, slotCount int
-	partitions       map[*pool]*partition
+	// isSticky is set if a connection should pass to another session only when no slot is left.
+	isSticky   bool
+	partitions map[*pool]*partition
 	// idle holds each *connection that is not borrowed, the longest idle first, and waiters each *claim in the order of arrival.
 	idle, waiters list.List
 	active        map[*connection]struct{}
@@ -112,7 +117,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	var reusable *connection
 	own := s.partitions[c.pool]
 	if preferred := c.preferred; preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil &&
-		c.state != nil && preferred.state.hash == c.state.hash && c.canUse(preferred) {
+		s.isPreferable(preferred, c) {
 		return s.borrow(preferred, now), true
 	}
 	if own != nil {
@@ -120,7 +125,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 			if !c.canUse(idle) {
 				continue
 			}
-			if reusable = idle; idle.state.hash == c.state.hash {
+			if reusable = idle; idle.state.hash == c.state.hash && !s.isSticky {
 				return s.borrow(idle, now), true
 			}
 		}
@@ -142,6 +147,14 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	}
 	c.queuedAt, c.granted, c.element = now, make(chan *connection, 1), s.waiters.PushBack(c)
 	return nil, false
+}
+
+// isPreferable reports whether the claim's previous connection, which is idle, is still its best one.
+func (s *connectionSet) isPreferable(previous *connection, c *claim) bool {
+	if s.isSticky {
+		return previous.owner != nil && &previous.owner.state == c.state
+	}
+	return c.state != nil && previous.state.hash == c.state.hash && c.canUse(previous)
 }
 
 // withdraw ends a queued claim, and returns what it may have been granted meanwhile.
@@ -263,12 +276,16 @@ func (s *connectionSet) wakeActive(isSelected func(*connection) bool) {
 	}
 }
 
-// closeActive ends the requests that have outlasted a shutdown.
-func (s *connectionSet) closeActive() {
+func selectAll(*connection) bool { return true }
+
+// closeActive ends the requests on the selected connections.
+func (s *connectionSet) closeActive(isSelected func(*connection) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.active {
-		c.close()
+		if isSelected(c) {
+			c.close()
+		}
 	}
 }
 
@@ -283,6 +300,11 @@ func (s *connectionSet) hasCapacity() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.slotCount < s.limit || s.idle.Len() > 0
+}
+
+func (s *connectionSet) hasWaiters() bool {
+	_, _, waiterCount := s.getCounts()
+	return waiterCount > 0
 }
 
 func (s *connectionSet) countActive() int {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/router/routing"
 )
 
@@ -23,8 +24,6 @@ type fault struct {
 
 func (f *fault) Error() string { return fmt.Sprintf("%s: %v", f.kind, f.cause) }
 
-func (f *fault) isRefusal() bool { return f.kind <= routing.FaultMissing }
-
 var errOtherTypeOIDs = &pgwire.Error{Code: pgerrcode.AdminShutdown,
 	Message: "terminating connection because the session has read OIDs of types, which differ on the remaining replicas",
 	Hint:    "Connect again. 'slipstream status' shows the replicas that need a seed to get the primary's OIDs."}
@@ -33,16 +32,20 @@ var errOtherTypeOIDs = &pgwire.Error{Code: pgerrcode.AdminShutdown,
 func (s *session) serveRequest() error {
 	// refusal is the error that the client would have received without a retry.
 	var refusal *pgwire.Error
+	if err := s.routeRequest(); err != nil {
+		return err
+	}
 	for index := len(s.span.requests) - 1; ; index = 0 {
 		err := s.runAttempt(index)
 		failed, isFault := errors.AsType[*fault](err)
 		if !isFault {
 			return err
 		}
+		wasOnPrimary := s.routing.IsOnPrimary() && failed.action != routing.ActionPrimary
 		if failed.action == routing.ActionContinue {
-			failed.action = s.decide(failed.kind, 0)
+			failed.action = s.decide(failed.kind, routing.Attempt{})
 		}
-		if failed.isRefusal() || failed.kind == routing.FaultBehind {
+		if failed.kind.IsRefusal() || failed.kind == routing.FaultBehind {
 			refusal = convertError(failed.cause)
 		}
 		if failed.isConnectionIdle {
@@ -64,16 +67,20 @@ func (s *session) serveRequest() error {
 			if failed.kind == routing.FaultHistory {
 				return failed.cause
 			}
+			if wasOnPrimary {
+				return explainPrimaryLoss(failed.cause, failed.kind == routing.FaultLost)
+			}
 			return &pgwire.Error{Code: pgerrcode.AdminShutdown, Hint: "Connect again.", Message: fmt.Sprintf(
 				"terminating connection because the session has state that cannot move to another replica: %v", failed.cause)}
 		}
 	}
 }
 
-func (s *session) decide(kind routing.Fault, duration time.Duration) routing.Action {
+// decide completes attempt with what the session knows.
+func (s *session) decide(kind routing.Fault, attempt routing.Attempt) routing.Action {
 	view := s.server.fleet.view.Load()
-	attempt := routing.Attempt{Duration: duration, IsCanceled: s.isCanceled.Load(), IsInOutage: view.isInOutage,
-		HasHigherBound: s.getOutageStaleness() > s.outageStaleness}
+	attempt.IsCanceled, attempt.IsInOutage = s.isCanceled.Load(), view.isInOutage
+	attempt.HasHigherBound = s.getOutageStaleness() > s.outageStaleness
 	return s.routing.Decide(kind, attempt, view.states, &s.server.budget, time.Now())
 }
 
@@ -81,7 +88,7 @@ func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Err
 	switch {
 	case s.isCanceled.Load():
 		return pgwire.ErrCanceledByUser
-	case refusal != nil:
+	case refusal != nil && !s.routing.IsOnPrimary():
 		return refusal
 	case failed.kind == routing.FaultUnavailable:
 		return convertError(failed.cause)
@@ -92,6 +99,9 @@ func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Err
 
 // runAttempt sends the span's requests from index on. If the session has no connection, index is 0.
 func (s *session) runAttempt(index int) error {
+	if s.routing.IsOnPrimary() {
+		return s.runOnPrimary(index)
+	}
 	if err := s.applyOutagePolicy(); err != nil {
 		return err
 	}
@@ -103,7 +113,8 @@ func (s *session) runAttempt(index int) error {
 		}
 	} else if s.isParked {
 		s.setParked(false, time.Now())
-		s.span.unnamed.isOnConnection = s.connection.hasUnnamedStatement
+		needsAttach = s.isAttachDue()
+		s.span.unnamed.isOnConnection = s.connection.hasUnnamedStatement && !needsAttach
 	}
 	for ; index < len(s.span.requests); index, needsAttach = index+1, false {
 		if err := s.exchangeRequest(index, needsAttach); err != nil || s.span == nil {
@@ -132,7 +143,7 @@ func (s *session) prepareConnection() (needsAttach bool, err error) {
 	span.unnamed.restart(s.unnamedStatement)
 	span.isSkipping = false
 	// Any request elsewhere has replaced lastConnection, so this one's replica has all that the session has seen.
-	if c == previous && c.owner == s && s.routing.Status() == 'I' {
+	if c == previous && c.owner == s && s.routing.Status() == 'I' && !s.isAttachDue() {
 		span.unnamed.isOnConnection = c.hasUnnamedStatement
 		return false, nil
 	}
@@ -150,7 +161,11 @@ func isTemporary(err error) bool {
 func (s *session) commitState() {
 	span := s.span
 	for index := range span.reports {
-		s.state.apply(&span.reports[index])
+		if s.state.apply(&span.reports[index]); s.primary != nil {
+			for _, changed := range span.reports[index].Statements {
+				s.primary.statements.setStatement(changed.Name, routerlink.Definition{})
+			}
+		}
 	}
 	if statement := span.unnamed.delivered; span.unnamed.hasDelivered {
 		if cap(s.unnamedStatement) > max(clientBufferSize, 2*len(statement)) {

@@ -24,6 +24,9 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 		}
 		attach.Seen, attach.SeenAge = s.routing.Seen, time.Since(s.routing.SeenAt)
 	}
+	if s.primary != nil {
+		s.addWrites(&attach)
+	}
 	return attach.AppendMessage(output)
 }
 
@@ -62,7 +65,10 @@ func (s *session) restoreState() error {
 		messages, names := s.formatStatementRequest()
 		if messages == nil {
 			refusal, err := assignSettings(s.state.settings.Value())
-			if refusal == nil {
+			if s.primary != nil && err == nil {
+				err = s.finishRestoration(refusal)
+			}
+			if refusal == nil || err != nil {
 				return err
 			}
 			cause := convertError(refusal)
@@ -83,7 +89,14 @@ func (s *session) restoreState() error {
 		hasDropped := false
 		for _, name := range names {
 			if restored, exists := c.state.statements[name]; restored != s.state.statements[name] {
-				s.state.setStatement(name, routerlink.Definition{})
+				var replacement routerlink.Definition
+				if exists {
+					replacement = restored.Value()
+				}
+				if s.primary == nil || !s.keepOnPrimary(name, replacement) {
+					replacement = routerlink.Definition{}
+				}
+				s.state.setStatement(name, replacement)
 				if hasDropped = true; !exists {
 					break // The gateway has skipped the rest.
 				}

@@ -4,6 +4,10 @@
 // is logged in as its own role and for its own address, gives that connection its settings and prepared statements, and
 // relays one request at a time. Package routing decides where a request goes and what follows a fault, and lists the invariants.
 //
+// With a primary, a span can run there instead, on a connection that is logged in with the keys from the client's own password
+// exchange. No gateway reports on such a span. The session holds the connection until the router has read its state by SQL,
+// which it does when the session is idle, when its next span would go to a replica, or when others wait.
+//
 // A session waits for its client, a connection or a response. A shutdown ends the first wait with a read deadline. The second is bounded
 // and polls. A replica's monitor ends the third with a read deadline, at each probe for as long as there is a reason, so no wakeup
 // is lost.
@@ -38,11 +42,12 @@ import (
 
 // Defaults for the zero values of Config.
 const (
-	DefaultListenAddress  = "127.0.0.1:7500"
-	DefaultAdminAddress   = "127.0.0.1:7501"
-	DefaultMaxClients     = 20_000
-	DefaultPoolSize       = 200
-	DefaultConnectTimeout = 5 * time.Second
+	DefaultListenAddress   = "127.0.0.1:7500"
+	DefaultAdminAddress    = "127.0.0.1:7501"
+	DefaultMaxClients      = 20_000
+	DefaultPrimaryPoolSize = 50
+	DefaultPoolSize        = 200
+	DefaultConnectTimeout  = 5 * time.Second
 )
 
 const (
@@ -76,6 +81,15 @@ type Config struct {
 	PoolSize int
 	// ConnectTimeout bounds a request's wait for a replica that serves and has a free connection.
 	ConnectTimeout time.Duration
+	// PrimaryDSN, unless it is empty, names the hosts and the encryption of the primary, to which the router then sends writes.
+	PrimaryDSN      string
+	PrimaryPoolSize int
+	// FallbackLimit bounds the reads that run on the primary at once because no replica is fresh enough.
+	FallbackLimit int
+	// SharesRoleWrites makes a read include the writes of all the router's sessions with its role, and not only its own.
+	// Under constant writes every read then waits for replication, so it is off unless an application's pool needs it.
+	// journal/decisions/router/writes.md has its cost.
+	SharesRoleWrites bool
 	// OutageStaleness, unless it is zero, bounds the reads that state no bound while no replica can be fresh.
 	OutageStaleness time.Duration
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted.
@@ -92,6 +106,7 @@ type server struct {
 	replicaAuthorities *textfile.Reloader[*x509.CertPool]
 	token              *textfile.Reloader[string]
 	fleet              fleet
+	primary            *primaryServer // nil without PrimaryDSN
 	budget             routing.Budget
 	metrics            metrics
 	failures           errorlog.Limiter
@@ -135,6 +150,9 @@ func Run(ctx context.Context, config Config) error {
 	s.stopped = innerCtx
 	group.Go(func() error { return adminServer.Serve(innerCtx) })
 	group.Go(func() error { return s.discoverReplicas(innerCtx) })
+	if s.primary != nil {
+		group.Go(func() error { return s.closeFormerPrimaries(innerCtx) })
+	}
 	group.Go(func() error {
 		defer stop()
 		context.AfterFunc(groupCtx, func() { time.AfterFunc(s.config.DrainDelay, func() { _ = s.listener.Close() }) })
@@ -158,6 +176,11 @@ func newServer(config Config) (s *server, err error) {
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
 	}
 	s.fleet.publish()
+	if s.config.PrimaryPoolSize = cmp.Or(config.PrimaryPoolSize, DefaultPrimaryPoolSize); config.PrimaryDSN != "" {
+		if s.primary, err = newPrimaryServer(s.config); err != nil {
+			return nil, err
+		}
+	}
 	if s.certificate, err = textfile.NewCertificateReloader(config.Logger, config.TLSCertFile, config.TLSKeyFile); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -43,6 +44,7 @@ type session struct {
 
 	routing routing.Session
 	replica *replica
+	primary *primarySession // nil if the session cannot use the primary
 	// state and unnamedStatement are those at the start of the span. The latter is a Parse message, or empty.
 	state            sessionState
 	unnamedStatement []byte
@@ -56,16 +58,30 @@ type session struct {
 
 	// isCanceled is set from a cancel request to the next group.
 	isCanceled atomic.Bool
-	mutex      sync.Mutex
-	connection *connection // written under mutex
+	// isReadInterrupted makes peekMessage return errReadInterrupted instead of waiting.
+	isReadInterrupted atomic.Bool
+	mutex             sync.Mutex
+	connection        *connection // written under mutex
 }
 
-var errClientLeft = errors.New("the client has ended the session")
+var (
+	errClientLeft      = errors.New("the client has ended the session")
+	errCopyDataSkipped = errors.New("the client has sent data for a COPY that has failed")
+	errReadInterrupted = errors.New("the read from the client was interrupted")
+)
 
 // relayRequests returns why the session has ended.
 func (s *session) relayRequests() error {
 	for {
+		if s.primary != nil && s.primary.held != nil && s.span == nil {
+			if err := s.waitWhileHolding(); err != nil {
+				return err
+			}
+		}
 		err := s.readRequest()
+		if errors.Is(err, errCopyDataSkipped) {
+			continue
+		}
 		if err == nil {
 			err = s.serveRequest()
 		}
@@ -86,6 +102,14 @@ func (s *session) readRequest() error {
 			return errClientLeft
 		case !strings.Contains("QPBDECHSFdcf", string(rune(messageType))):
 			return pgwire.NewError(pgerrcode.ProtocolViolation, "invalid frontend message type %d", messageType)
+		case s.primary != nil && (messageType == 'd' || messageType == 'c' || messageType == 'f'):
+			if requestSize > 0 { // The request can start the COPY that takes them.
+				s.span.finishRequest(endHeld)
+				return nil
+			}
+			_, err := s.readMessage(size)
+			s.releaseMessageBudget()
+			return cmp.Or(err, errCopyDataSkipped)
 		case requestSize == 0:
 			s.beginRequest()
 		case requestSize+size > maxRequestSize, messageType == 'Q' || messageType == 'F': // After an error the gateway skips these two.
@@ -130,6 +154,9 @@ func (s *session) peekMessage() (messageType byte, size int, err error) {
 		if s.span == nil && s.routing.Status() == 'I' && s.server.isDraining.Load() {
 			return 0, 0, errShutdown
 		}
+		if s.isReadInterrupted.Load() {
+			return 0, 0, errReadInterrupted
+		}
 		if err := s.reader.Fill(clientBufferSize); errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = s.socket.SetReadDeadline(time.Time{})
 		} else if err != nil {
@@ -137,6 +164,12 @@ func (s *session) peekMessage() (messageType byte, size int, err error) {
 		}
 	}
 	return s.reader.Unread()[0], pgwire.GetMessageSize(s.reader.Unread()), nil
+}
+
+// interruptRead sets the flag before the deadline, and peekMessage tests it after it has cleared that, so the wakeup is not lost.
+func (s *session) interruptRead() {
+	s.isReadInterrupted.Store(true)
+	_ = s.socket.SetReadDeadline(time.Unix(1, 0))
 }
 
 // readMessage returns the message that peekMessage has announced. It is valid until the next read.
@@ -173,11 +206,15 @@ func (s *session) readMessage(size int) ([]byte, error) {
 
 // releaseMessageMemory follows the write of a large message to the gateway. The span's copy is bounded by the number of connections.
 func (s *session) releaseMessageMemory() {
+	s.releaseMessageBudget()
+	s.reader.Shrink(clientBufferSize)
+}
+
+func (s *session) releaseMessageBudget() {
 	if s.reservedBytes > 0 {
 		s.server.largeMessages.Release(s.reservedBytes)
 		s.reservedBytes = 0
 	}
-	s.reader.Shrink(clientBufferSize)
 }
 
 // setParked records whether a pinned session keeps its connection between two spans.
@@ -197,6 +234,9 @@ func (s *session) setParked(isParked bool, now time.Time) {
 func (s *session) close(cause error) {
 	s.setParked(false, time.Now())
 	s.discardConnection()
+	if s.primary != nil {
+		s.leavePrimary()
+	}
 	s.releaseMessageMemory()
 	s.setReplica(nil)
 	s.server.removeSession(s)

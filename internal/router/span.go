@@ -43,6 +43,8 @@ type span struct {
 	groupIndex int
 	// isSkipping is set while the gateway skips the client's messages up to Sync. hasTruncatedGroup is set if some of the group are gone.
 	isSkipping, hasTruncatedGroup bool
+	// hasCommit is set while the responses that the router holds back complete a COMMIT on the primary.
+	hasCommit bool
 	// attach has the transaction in which the span begins.
 	attach routerlink.Attach
 	// reports holds the delivered reports that change the session's state, which they do when the span ends.

@@ -57,6 +57,11 @@ func (s *sessionState) setStatement(name string, definition routerlink.Definitio
 	s.statements[name], s.hash = unique.Make(definition), s.hash+maphash.Comparable(hashSeed, definition)
 }
 
+func (s *sessionState) hasStatement(name string) bool {
+	_, exists := s.statements[name]
+	return exists
+}
+
 // canReplace reports whether a connection with the state other can get this one. No command removes a placeholder.
 func (s *sessionState) canReplace(other *sessionState) bool {
 	if s.settings == other.settings {
@@ -142,10 +147,17 @@ func (p parameterSet) list() (messages [][]byte) {
 	if p == (parameterSet{}) {
 		return nil
 	}
-	for rest := []byte(p.messages.Value()); len(rest) > 0; rest = rest[pgwire.GetMessageSize(rest):] {
-		messages = append(messages, rest[:pgwire.GetMessageSize(rest)])
+	return slices.Collect(pgwire.SplitMessages([]byte(p.messages.Value())))
+}
+
+// get returns a parameter's value, or "".
+func (p parameterSet) get(name string) string {
+	for _, message := range p.list() {
+		if fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); string(fields.ReadCString()) == name {
+			return string(fields.ReadCString())
+		}
 	}
-	return messages
+	return ""
 }
 
 func (p parameterSet) replace(message []byte) parameterSet {

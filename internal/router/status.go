@@ -15,6 +15,9 @@ import (
 func (s *server) getStatus() admin.RouterStatus {
 	status := admin.RouterStatus{Role: "router", State: admin.RouterServing, ListenAddress: s.listener.Addr().String(),
 		Clients: s.clientCount.Load(), PinnedClients: s.pinnedCount.Load(), Replicas: []admin.RouteStatus{}}
+	if s.primary != nil {
+		status.Primary = s.primary.getStatus()
+	}
 	s.fleet.mutex.Lock()
 	defer s.fleet.mutex.Unlock()
 	for _, r := range s.fleet.replicas {
@@ -72,8 +75,8 @@ func (s *server) checkReady(runCtx context.Context) error {
 const metricPrefix = "slipstream_router_"
 
 type metrics struct {
-	faults                                          *prometheus.CounterVec
-	openedConnections, restorations, refusedClients prometheus.Counter
+	faults                                                   *prometheus.CounterVec
+	openedConnections, restorations, exports, refusedClients prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -82,10 +85,11 @@ func newMetrics() metrics {
 	}
 	m := metrics{
 		faults: prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "faults_total",
-			Help: "Attempts that a fault has ended, by what followed. Only the action replay hides it from the client."},
+			Help: "Attempts that a fault has ended, by what followed. Only the actions replay and primary hide it from the client."},
 			[]string{"fault", "action"}),
-		openedConnections: newCounter("opened_connections_total", "Logins on replicas."),
+		openedConnections: newCounter("opened_connections_total", "Logins on replicas and on the primary."),
 		restorations:      newCounter("restorations_total", "Requests that gave a connection the settings or prepared statements of a session."),
+		exports:           newCounter("exports_total", "Reads of a session's state from the primary."),
 		refusedClients:    newCounter("refused_clients_total", "Clients that exceeded --max-clients."),
 	}
 	for _, action := range []routing.Action{routing.ActionReplay, routing.ActionInterrupt, routing.ActionFail, routing.ActionClose} {
@@ -96,7 +100,7 @@ func newMetrics() metrics {
 
 func (s *server) newRegistry() *prometheus.Registry {
 	registry, m := prometheus.NewRegistry(), &s.metrics
-	registry.MustRegister(m.faults, m.openedConnections, m.restorations, m.refusedClients, statusCollector{s})
+	registry.MustRegister(m.faults, m.openedConnections, m.restorations, m.exports, m.refusedClients, statusCollector{s})
 	return registry
 }
 
@@ -129,6 +133,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		send("transactions_total", "Transactions that the replica has answered.", prometheus.CounterValue, float64(route.Transactions))
 	}
 	labels = nil
+	if primary := status.Primary; primary != nil {
+		send("primary_connections", "Connections to the primary.", prometheus.GaugeValue, float64(primary.Connections))
+		send("primary_waiting_clients", "Clients that wait for one of them.", prometheus.GaugeValue, float64(primary.WaitingClients))
+		send("primary_transactions_total", "Transactions that the primary has answered.", prometheus.CounterValue, float64(primary.Transactions))
+		send("fallback_reads_total", "Those of them that no replica was fresh enough for.", prometheus.CounterValue, float64(primary.FallbackReads))
+	}
 	isInOutage := 0.0
 	if c.server.fleet.view.Load().isInOutage {
 		isInOutage = 1

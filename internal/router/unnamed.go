@@ -80,6 +80,8 @@ func (u *unnamedTracker) noteResponse(messageType byte) (isAdded, mayBeNamed boo
 	return false, false
 }
 
+func (u *unnamedTracker) hasPendingMessages() bool { return u.completedCount < u.sentCount }
+
 // finishGroup handles ReadyForQuery. A Parse that fails removes the previous statement, and one that is skipped does not.
 func (u *unnamedTracker) finishGroup() {
 	if u.changeIndex < len(u.changes) && u.changes[u.changeIndex].number == u.completedCount+1 && u.completedCount+1 != u.addedNumber {

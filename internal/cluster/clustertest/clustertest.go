@@ -34,6 +34,7 @@ type Options struct {
 	// RelayCount and ReplicaCount default to 1. A negative value means none.
 	RelayCount, ReplicaCount int
 	RouterCount              int
+	RoutesWrites             bool
 	// Source is "wal", "pgoutput" or, by default, "auto".
 	Source string
 	// Fixture is SQL that runs on the primary, in one transaction, before any node starts.
@@ -108,7 +109,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	started, err := cluster.Start(ctx, cluster.Options{
 		Directory: t.TempDir(), Executable: executable, PrimaryDSN: options.PrimaryDSN, Source: options.Source,
 		RelayCount: max(0, cmp.Or(options.RelayCount, 1)), ReplicaCount: max(0, cmp.Or(options.ReplicaCount, 1)),
-		RouterCount:     options.RouterCount,
+		RouterCount: options.RouterCount, RoutesWrites: options.RoutesWrites,
 		PrimarySettings: GetSmallPrimarySettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
 		InitdbArguments: options.InitdbArguments, StoreMedium: cmp.Or(options.StoreMedium, storefiles.Kind(os.Getenv("SLIPSTREAM_TEST_STORE_MEDIUM")), storefiles.Disk),
 		PreparePrimary: func(ctx context.Context, dsn string) error {

@@ -37,6 +37,8 @@ type Report struct {
 	IsFlush bool
 	// IsPinned is set while the reports do not suffice to give another connection the session's state.
 	IsPinned bool
+	// NeedsPrimary is set if the request has failed for a reason that the primary does not have.
+	NeedsPrimary bool
 	// IsPrivate is set if the connection must not pass to another session.
 	IsPrivate bool
 	// HasReadCatalog is set if a query may have returned the replica's own OIDs, and HasReadTypes if those of types.
@@ -68,7 +70,7 @@ type Definition struct {
 // AppendMessage appends TypeReport.
 func (r *Report) AppendMessage(output []byte) []byte {
 	message := append(beginMessage(output, TypeReport), byte(r.Failure),
-		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings))
+		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings, r.NeedsPrimary))
 	if r.HasSettings {
 		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
 	}
@@ -81,7 +83,7 @@ func (r *Report) AppendMessage(output []byte) []byte {
 // ReadReport reads the body of TypeReport.
 func ReadReport(fields *pgwire.FieldReader) Report {
 	r := Report{Failure: Failure(fields.ReadUint8())}
-	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings)
+	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings, &r.NeedsPrimary)
 	if r.HasSettings {
 		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
 	}

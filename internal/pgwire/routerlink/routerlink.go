@@ -16,8 +16,8 @@ import (
 // OptionName is the startup parameter that holds a Hello. Its number is the version of this extension.
 const OptionName = "_pq_.slipstream_router_1"
 
-// Revision is that of a gateway which supports TypeOutage and routers with a primary. An earlier one reports zero.
-const Revision = 1
+// Revision is that of a gateway which supports TypeOutage and Hello.HasPrimary.
+const Revision = 2
 
 // The messages of a router.
 const (
@@ -71,6 +71,8 @@ type Hello struct {
 	Ticket []byte      `json:"ticket,omitempty"`
 	// Nonce is the random part of the password challenge, for PurposeAuthenticate. With it another replica can repeat the exchange.
 	Nonce []byte `json:"nonce,omitempty"`
+	// HasPrimary asks for Grant.Credentials, and in a session for Report.NeedsPrimary.
+	HasPrimary bool `json:"has_primary,omitempty"`
 	// AdminURL is the router's own, for PurposeMonitor.
 	AdminURL string `json:"admin_url,omitempty"`
 }
@@ -79,10 +81,19 @@ type Hello struct {
 type Grant struct {
 	// Ticket proves to any replica that the client knows the role's present password. It is empty if none was asked for.
 	Ticket []byte `json:"ticket,omitempty"`
+	// Credentials is nil unless the client has proven the password of a role of the primary.
+	Credentials *Credentials `json:"credentials,omitempty"`
 	// DefaultsHash differs between two logins if the role's or the database's default settings do.
 	DefaultsHash string `json:"defaults_hash"`
 	// HasLoginTriggers is set if a connection's state can depend on its login, so that clients must not share it.
 	HasLoginTriggers bool `json:"has_login_triggers,omitempty"`
+}
+
+// Credentials answer the primary's password challenge for one role: the two keys of SCRAM (RFC 5802), or the role's MD5 hash.
+type Credentials struct {
+	ClientKey []byte `json:"client_key,omitempty"`
+	ServerKey []byte `json:"server_key,omitempty"`
+	MD5Hash   string `json:"md5_hash,omitempty"`
 }
 
 // Status answers TypeProbe.
@@ -91,6 +102,7 @@ type Status struct {
 	// Reason says why the replica serves no new transactions. It is empty if it does.
 	Reason string `json:"reason,omitempty"`
 	Point
+	Forks []change.Fork `json:"forks,omitempty"`
 	// Staleness is nil while it is unknown.
 	Staleness           *time.Duration `json:"staleness,omitempty"`
 	DefaultMaxStaleness time.Duration  `json:"default_max_staleness"`
@@ -146,6 +158,12 @@ type Attach struct {
 	IsFailed bool
 	// Interruption, unless it is nil, starts the session in a transaction whose next statement gets this error.
 	Interruption *pgwire.Error
+	// WriteAge, unless it is zero, is the time since another session's commit that this one must see if the primary has kept it.
+	// Write contains that commit, or is zero.
+	Write    Point
+	WriteAge time.Duration
+	// WaitTimeout, if it exceeds the session's own, bounds the wait for Seen and Write.
+	WaitTimeout time.Duration
 }
 
 // AppendMessage appends TypeAttach.
@@ -154,6 +172,9 @@ func (a Attach) AppendMessage(output []byte) []byte {
 	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil))
 	if a.Interruption != nil {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
+	}
+	if a.WriteAge != 0 || a.WaitTimeout != 0 || a.Write != (Point{}) {
+		message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.Write.appendFields(message), uint64(a.WriteAge)), uint64(a.WaitTimeout))
 	}
 	return finishMessage(message, len(output))
 }
@@ -164,6 +185,9 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 	var hasInterruption bool
 	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption); hasInterruption {
 		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}
+	}
+	if len(fields.Rest) > 0 {
+		attach.Write, attach.WriteAge, attach.WaitTimeout = ReadPoint(fields), time.Duration(readUint64(fields)), time.Duration(readUint64(fields))
 	}
 	return attach
 }

@@ -30,17 +30,20 @@ const (
 	rankUnusable
 )
 
-func (s *Session) getRank(fleet Fleet, r *Replica) rank {
-	maxStaleness := s.maxStaleness
-	if maxStaleness == routerlink.UnstatedStaleness {
-		maxStaleness = r.DefaultMaxStaleness
+func (s *Session) getMaxStaleness(r *Replica) time.Duration {
+	if s.maxStaleness == routerlink.UnstatedStaleness {
+		return r.DefaultMaxStaleness
 	}
+	return s.maxStaleness
+}
+
+func (s *Session) getRank(fleet Fleet, r *Replica) rank {
 	switch {
 	case !r.IsServing:
 		return rankUnusable
 	case !s.keepsTypes(r):
 		return rankOtherTypes
-	case r.Staleness > maxStaleness-stalenessMargin && fleet.isLagging(r):
+	case r.Staleness > s.getMaxStaleness(r)-stalenessMargin && fleet.isLagging(r):
 		return rankStale
 	case r.ID == s.seenOn || hasReached(r.Point, s.Seen):
 		return rankFit
@@ -51,6 +54,9 @@ func (s *Session) getRank(fleet Fleet, r *Replica) rank {
 	}
 	if fleet.isLagging(r) {
 		return rankStale
+	}
+	if s.HasSeenPrimary() && r.Staleness <= stalenessMargin { // No probe is as recent as the session's write.
+		return rankFit
 	}
 	return rankBehind
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/pgwire/routerlink"
 )
 
@@ -28,6 +29,7 @@ type Replica struct {
 	// IsServing is set if it answers probes and accepts transactions.
 	IsServing bool
 	routerlink.Point
+	Forks []change.Fork
 	// Previous is the Point of the probe before the latest one.
 	Previous                       routerlink.Point
 	Staleness, DefaultMaxStaleness time.Duration

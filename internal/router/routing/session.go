@@ -10,11 +10,13 @@ import (
 // Fault is why an attempt has not produced a response for the client.
 type Fault uint8
 
-// The faults. The first three are refusals: the replica has answered with an error that can be delivered.
+// The faults. The first four are refusals: the replica has answered with an error that can be delivered.
 const (
 	FaultStale Fault = iota
 	FaultConflict
 	FaultMissing
+	// FaultPrimary means that only the primary can run the request, or keep the state that it leaves.
+	FaultPrimary
 	// FaultSilent means that the replica does not answer probes. The connection may still work.
 	FaultSilent
 	// FaultWaiting means that the request waits for a snapshot.
@@ -33,13 +35,19 @@ const (
 	FaultMismatch
 	// FaultUnavailable means that no replica has provided a connection in time.
 	FaultUnavailable
+	// FaultCanceled means that a cancel request has preceded the write to the primary.
+	FaultCanceled
 	faultCount
 )
 
 var faultNames = [faultCount]string{
-	"stale", "conflict", "missing", "silent", "waiting", "lost", "store_lost", "expired", "behind", "history", "mismatch", "unavailable"}
+	"stale", "conflict", "missing", "primary", "silent", "waiting", "lost", "store_lost", "expired", "behind", "history", "mismatch",
+	"unavailable", "canceled"}
 
 func (f Fault) String() string { return faultNames[f] }
+
+// IsRefusal reports whether the fault is an error that the client can receive.
+func (f Fault) IsRefusal() bool { return f <= FaultPrimary }
 
 // Action is what the router does after a Fault.
 type Action uint8
@@ -54,12 +62,14 @@ const (
 	ActionInterrupt
 	// ActionFail answers with an error, and skips the client's messages up to its Sync.
 	ActionFail
+	// ActionPrimary replays the span on the primary.
+	ActionPrimary
 	// ActionClose ends the session.
 	ActionClose
 	actionCount
 )
 
-var actionNames = [actionCount]string{"continue", "replay", "interrupt", "fail", "close"}
+var actionNames = [actionCount]string{"continue", "replay", "interrupt", "fail", "primary", "close"}
 
 func (a Action) String() string { return actionNames[a] }
 
@@ -74,9 +84,12 @@ const (
 
 // Session is the routing state of one client.
 type Session struct {
+	// Primary is nil if the session cannot use the primary.
+	Primary *PrimaryAccess
+	primary primaryState
 	// Replica is where the session's latest attempt has gone.
 	Replica ReplicaID
-	// Seen is the newest snapshot of a delivered response. It came from seenOn, and was in the primary's history at SeenAt.
+	// Seen is the newest snapshot of a delivered response. It came from seenOn, or with zero from the primary, and was in the primary's history at SeenAt.
 	Seen   routerlink.Point
 	SeenAt time.Time
 	seenOn ReplicaID
@@ -103,6 +116,9 @@ type span struct {
 	hasExternalEffect bool
 	// isInterrupted is set if it began with ActionInterrupt or after ActionFail, so its errors are not the replica's.
 	isInterrupted bool
+	primaryCause  Cause
+	// hasReachedPrimary is set once the primary may have received one of its requests.
+	hasReachedPrimary bool
 }
 
 // group is the requests since the last ReadyForQuery.
@@ -118,6 +134,7 @@ type request struct {
 	tried, refusers                     []ReplicaID
 	slowRefusalCount, lossWeight        int
 	hasRepeatedConflict, hasRaisedBound bool
+	hasDelivered, hasLeftPrimary        bool
 }
 
 // NewSession returns the state of a client that is logging in.
@@ -153,6 +170,7 @@ type Delivery struct {
 // NoteDelivery must precede each write to the client.
 func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
 	g := &s.group
+	s.request.hasDelivered = true
 	g.hasDelivered, g.hasBegun, g.hasChangedState = true, g.hasBegun || delivery.HasBegun, g.hasChangedState || delivery.HasChangedState
 	if point := delivery.Point; point.Position != 0 {
 		// The replica has checked that its history contains Seen. An imported snapshot can be older.
@@ -177,6 +195,7 @@ func (s *Session) NoteReport(report *routerlink.Report, now time.Time) {
 // FinishGroup follows the delivery of ReadyForQuery from a replica.
 func (s *Session) FinishGroup(status byte) {
 	if s.status, s.group = status, (group{}); status == 'I' {
+		s.LeavePrimary()
 		s.isPinned, s.span = s.span.isPinned || s.span.hasExternalEffect, span{}
 	}
 }
@@ -186,6 +205,7 @@ func (s *Session) FinishFailedGroup() byte {
 	if s.status != 'I' || s.group.hasBegun {
 		s.status = 'E'
 	}
+	s.LeavePrimary()
 	s.group, s.span = group{}, span{isInterrupted: s.status == 'E'}
 	return s.status
 }
@@ -194,15 +214,30 @@ func (s *Session) FinishFailedGroup() byte {
 type Attempt struct {
 	Duration   time.Duration
 	IsCanceled bool
+	// NeedsPrimary is that of the attempt's report.
+	NeedsPrimary bool
 	// IsInOutage is the present result of Fleet.IsInOutage. HasHigherBound is set if the outage policy has begun to apply since the attempt.
 	IsInOutage, HasHigherBound bool
 }
 
-// Decide returns what follows a fault of the attempt on Replica.
+// Decide returns what follows a fault of the attempt on Replica, or on the primary.
 func (s *Session) Decide(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) Action {
+	if s.IsOnPrimary() {
+		return s.decideOnPrimary(fault, attempt, now)
+	}
+	action := s.decideOnReplica(fault, attempt, fleet, budget, now)
+	if s.divertToPrimary(fault, action, attempt, now) {
+		return ActionPrimary
+	}
+	return action
+}
+
+func (s *Session) decideOnReplica(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) Action {
 	isBound := s.isPinned || s.span.hasExternalEffect
 	canReplay := !isBound && !s.span.isTruncated && !attempt.IsCanceled
 	switch fault {
+	case FaultPrimary:
+		return ActionContinue
 	case FaultStale, FaultConflict, FaultMissing:
 		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered &&
 			(fault == FaultStale && s.retryUnderHigherBound(attempt) || s.retryRefusal(fault, attempt, fleet, budget, now)) {

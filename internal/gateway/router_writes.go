@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/notify"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/snapshot"
+)
+
+// lineagePollInterval is the time between two checks of waitForLineage.
+const lineagePollInterval = 10 * time.Millisecond
+
+// primaryErrorCodes are the SQLSTATEs with which a replica refuses what the primary can do. Where one is the statement's own
+// error, the primary repeats it.
+var primaryErrorCodes = []string{pgerrcode.ReadOnlySQLTransaction, pgerrcode.ObjectNotInPrerequisiteState, pgerrcode.InsufficientPrivilege,
+	pgerrcode.FeatureNotSupported, pgerrcode.InvalidTransactionTermination, pgerrcode.ActiveSQLTransaction}
+
+// needsPrimary does not include a table that catches up, which is a matter of staleness.
+func (s *session) needsPrimary() bool {
+	return s.router.hello.HasPrimary && s.hasError && slices.Contains(primaryErrorCodes, s.errorCode) && !s.router.awaitsTableCopy
+}
+
+var errHiddenWrite = pgwire.NewError(pgerrcode.ReadOnlySQLTransaction,
+	"cannot run a statement on a replica whose exception handler could hide a refused write")
+
+// checkHiddenWrite keeps a write from being lost, which on the primary would succeed.
+func (s *session) checkHiddenWrite(found statementEffects) bool {
+	if s.router.hello.HasPrimary && !s.transaction.isExplicit && found&catchesErrors != 0 && found&(namesWrite|computesSQL) != 0 {
+		s.fail(errHiddenWrite)
+	}
+	return !s.hasError
+}
+
+// waitForLineage gives the replica time to learn of a restart or a failover of the primary, after which the session has written.
+func (s *session) waitForLineage(attach routerlink.Attach) error {
+	isBehind := func() bool {
+		history := s.server.config.Routers.GetHistory()
+		return history.CheckTimeline(attach.Seen.History) != nil ||
+			history.History == attach.Seen.History && history.StartTime != 0 && history.StartTime < attach.Seen.StartTime
+	}
+	if attach.WaitTimeout == 0 || !isBehind() {
+		return nil
+	}
+	s.rollbackBlock()
+	return s.runWait(func(ctx context.Context) error {
+		for deadline := time.Now().Add(attach.WaitTimeout); isBehind() && time.Now().Before(deadline) && notify.Sleep(ctx, lineagePollInterval); {
+		}
+		return context.Cause(ctx)
+	})
+}
+
+// waitForWrite waits for the position of attach.Write. If that is unknown or from another run of the primary, it waits for a
+// heartbeat that follows the write, so a failover that has lost another session's write does not end this one.
+func (s *session) waitForWrite(attach routerlink.Attach) error {
+	if attach.WriteAge == 0 {
+		return nil
+	}
+	status, history := s.server.config.Publisher.GetStatus(), s.server.config.Routers.GetHistory()
+	requirement := snapshot.FreshnessRequirement{MaxStaleness: attach.WriteAge, WaitTimeout: attach.WaitTimeout}
+	if write := attach.Write; write.Position != 0 && write.History == history.History && write.StartTime == history.StartTime {
+		if status.Position >= write.Position {
+			return nil
+		}
+		requirement.MaxStaleness, requirement.MinPosition = snapshot.AnyStaleness, write.Position
+	}
+	if status.StalenessKnown && status.Staleness <= attach.WriteAge {
+		return nil
+	}
+	return s.waitToAttach(requirement, "the latest write of the session's role")
+}

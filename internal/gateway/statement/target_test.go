@@ -1,0 +1,65 @@
+package statement
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRoutingTargets(t *testing.T) {
+	for expected, queries := range map[Target][]string{
+		TargetReplica: {"", "SELECT 'update', t.delete FROM t", "SELECT pg_sleep(1), pg_catalog.now(), '0/0'::pg_lsn",
+			"BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY; TABLE t; COMMIT", "SET a.b = 1; SHOW timezone", "COPY t TO STDOUT"},
+		TargetCatalog: {"SELECT 1 FROM pg_catalog.pg_class c", "TABLE information_schema.tables", "SHOW TRANSACTION ISOLATION LEVEL",
+			"SELECT current_setting('transaction_read_only')"},
+		TargetPrimary: {"BEGIN", "START TRANSACTION READ ONLY, READ WRITE", "SELECT 1; /* c */ delete FROM t", "SELECT * FROM t FOR UPDATE",
+			"WITH a AS (INSERT INTO t DEFAULT VALUES) SELECT", "SELECT pg_catalog.NEXTVAL('s')", "COPY t FROM STDIN", "CALL p()",
+			"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "LISTEN a", "PREPARE p AS UPDATE t SET a = 1"},
+	} {
+		for _, sql := range queries {
+			var actual Routing
+			if actual.Add(sql, Dialect{}); actual.Target != expected {
+				t.Errorf("%q: got target %d, expected %d", sql, actual.Target, expected)
+			}
+		}
+	}
+}
+
+func TestSessionEffects(t *testing.T) {
+	for sql, expected := range map[string]string{
+		"UPDATE t SET a.b = 'set_config(x, 1, false)'":                      "",
+		"SET LOCAL App.A = 1; SELECT set_config('app.b', f($1), false)":     "app.a app.b",
+		"SELECT set_config($1, f(a, b), true)":                              "",
+		"SELECT set_config($1, f(a, true), false)":                          "hidden",
+		"DO $$BEGIN EXECUTE 'SELECT set_config(''a.c'', $1, false)'; END$$": "a.c",
+		"DO $$BEGIN SET a.d = 1; EXECUTE 'SET a.' || name || ' = 1'; END$$": "a.d hidden",
+		"SELECT setseed(0)": "hidden",
+	} {
+		var effects SessionEffects
+		effects.AddStatements(sql, Dialect{})
+		actual := slices.Sorted(maps.Keys(effects.PlaceholderNames))
+		if effects.HasHiddenState {
+			actual = append(actual, "hidden")
+		}
+		if strings.Join(actual, " ") != expected {
+			t.Errorf("%q: got %q, expected %q", sql, actual, expected)
+		}
+	}
+}
+
+// FuzzRouting checks that the router sends no write to a replica that the gateway would refuse by its text.
+func FuzzRouting(f *testing.F) {
+	f.Add("BEGIN READ ONLY; DO $$SELECT set_config('a.b', '(', true)$$; PREPARE a AS SELECT 1; COPY t FROM STDIN")
+	f.Fuzz(func(t *testing.T, sql string) {
+		var routing Routing
+		routing.Add(sql, Dialect{})
+		(&SessionEffects{}).AddStatements(sql, Dialect{})
+		(&SessionEffects{}).AddCode(sql)
+		for s := NewScanner(sql, Dialect{}); s.HasNext(); {
+			if s.Next().Kind == Refused && routing.Target != TargetPrimary {
+				t.Errorf("%q has the target %d", sql, routing.Target)
+			}
+		}
+	})
+}

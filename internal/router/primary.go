@@ -1,0 +1,87 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/notify"
+	"slipstream/internal/primary"
+	"slipstream/internal/router/routing"
+)
+
+// primaryServer is the primary, on whichever of its hosts that is, with the router's connections to it.
+type primaryServer struct {
+	hosts []primaryHost
+	// hostIndex is that of the latest successful login.
+	hostIndex atomic.Int64
+	// route has the connections. No monitor probes it.
+	route         *replica
+	access        routing.PrimaryAccess
+	routines      atomic.Pointer[routineEffects]
+	fallbackCount atomic.Uint64
+	// failure is why the latest login has failed, or nil.
+	failure atomic.Pointer[string]
+	// roleWrites has a *routing.RoleWrites for each role name, with Config.SharesRoleWrites.
+	roleWrites sync.Map
+}
+
+// primaryHost is one way to reach a server. tlsConfig is nil for no encryption.
+type primaryHost struct {
+	network, address string
+	tlsConfig        *tls.Config
+}
+
+func newPrimaryServer(config Config) (*primaryServer, error) {
+	dsn := config.PrimaryDSN
+	if !strings.Contains(dsn, "://") && !strings.Contains(dsn, "=") {
+		dsn = "postgres://" + dsn
+	}
+	parsed, err := primary.ParseDSN(dsn)
+	if err != nil {
+		return nil, fmt.Errorf("--primary: %w", err)
+	}
+	p := &primaryServer{route: newReplica(0, "the primary", config.PrimaryPoolSize)}
+	p.access.FallbackLimit, p.route.connections.isSticky = config.FallbackLimit, true
+	p.route.answering.Store(new(context.Background()))
+	for _, host := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {
+		network, address := pgconn.NetworkAddress(host.Host, host.Port)
+		p.hosts = append(p.hosts, primaryHost{network, address, host.TLSConfig})
+	}
+	return p, nil
+}
+
+func (p *primaryServer) getRoleWrites(role string) *routing.RoleWrites {
+	writes, _ := p.roleWrites.LoadOrStore(role, &routing.RoleWrites{})
+	return writes.(*routing.RoleWrites)
+}
+
+// closeFormerPrimaries ends the connections to a server that the replicas no longer follow, which may be silent or still accept writes.
+func (s *server) closeFormerPrimaries(ctx context.Context) error {
+	connections := &s.primary.route.connections
+	for notify.Sleep(ctx, probeInterval) {
+		fleet := s.fleet.view.Load().states
+		isFormer := func(c *connection) bool { return fleet.CheckPrimary(c.backend.origin.History) != nil }
+		connections.closeIdle(isFormer)
+		connections.closeActive(isFormer)
+	}
+	connections.closeIdle(selectAll)
+	connections.closeActive(selectAll)
+	return nil
+}
+
+func (p *primaryServer) getStatus() *admin.PrimaryRouteStatus {
+	status := &admin.PrimaryRouteStatus{Address: p.hosts[p.hostIndex.Load()].address, Transactions: p.route.transactionCount.Load(),
+		FallbackReads: p.fallbackCount.Load()}
+	status.Connections, status.ActiveConnections, status.WaitingClients = p.route.connections.getCounts()
+	if failure := p.failure.Load(); failure != nil {
+		status.Reason = *failure
+	}
+	return status
+}

@@ -1,0 +1,229 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/router/routing"
+)
+
+// copyBufferSize is that of the reads and writes of COPY FROM.
+const copyBufferSize = 64 << 10
+
+// runOnPrimary sends the span's requests from index on, or all of them if the span has no connection yet.
+func (s *session) runOnPrimary(index int) error {
+	if span := s.span; s.connection == nil {
+		if err := s.borrowPrimary(); err != nil {
+			return err
+		}
+		if s.isCanceled.Load() {
+			s.primary.held = s.setConnection(nil)
+			s.releaseHeld()
+			return &fault{kind: routing.FaultCanceled, cause: pgwire.ErrCanceledByUser}
+		}
+		index, span.isSkipping = 0, false
+		span.responses.restart()
+		span.unnamed.restart(s.unnamedStatement)
+		span.unnamed.isOnConnection = s.connection.hasUnnamedStatement
+		if s.routing.GetPrimaryCause() == routing.CauseFallback {
+			s.server.primary.fallbackCount.Add(1)
+		}
+	}
+	for ; s.span != nil && index < len(s.span.requests); index++ {
+		if err := s.exchangeWithPrimary(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exchangeWithPrimary is exchangeRequest without a gateway's reports. A request without a Sync is complete when each of its
+// messages is, or one has failed.
+func (s *session) exchangeWithPrimary(index int) (err error) {
+	span, c := s.span, s.connection
+	e := exchange{session: s, connection: c}
+	request, end, isLatest := span.getRequest(index), span.requests[index].end, index == len(span.requests)-1
+	isExtended := request[0] != 'Q' && request[0] != 'F'
+	if isLatest && span.responses.isVerifying() || span.isSkipping && end == endReady && !isExtended {
+		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+	}
+	s.noteEffects(request)
+	span.output = span.unnamed.appendRequest(span.output[:0], request, span.isSkipping)
+	// A backend ignores a Sync during COPY FROM, unless that fails early. The router has to know which answers follow.
+	withholdsSync := isExtended && end == endReady && c.backend.effects.HasCopy && span.unnamed.hasPendingMessages()
+	if withholdsSync {
+		span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
+	}
+	s.routing.NoteSentToPrimary()
+	c.backend.hasPosition, s.primary.hasLeftReplica = false, true
+	if err := e.write(span.output); err != nil {
+		return err
+	}
+	s.releaseMessageMemory()
+	stopCopy := func() error { return nil }
+	defer func() {
+		if copyErr := stopCopy(); copyErr != nil {
+			err = copyErr
+		}
+	}()
+	for {
+		if end != endReady && (span.isSkipping || !span.unnamed.hasPendingMessages()) {
+			if !withholdsSync {
+				break
+			}
+			withholdsSync, end = false, endReady
+			_, _ = c.conn.Write(pgwire.AppendMessage(nil, 'S')) // A failed write shows as a failed read.
+		}
+		message, err := e.readMessage()
+		if err != nil {
+			return err
+		}
+		switch message[0] {
+		case 'Z':
+			return errors.Join(stopCopy(), e.finishPrimaryGroup(message[len(message)-1]))
+		case 'E':
+			span.isSkipping = isExtended
+		case 'C':
+			span.hasCommit = span.hasCommit || bytes.HasPrefix(message[pgwire.HeaderSize:], []byte("COMMIT"))
+		}
+		isCopy, isNotice := message[0] == 'G', message[0] == 'N'
+		if err := e.relayResponse(message); err != nil {
+			return err
+		}
+		if isCopy || isNotice && isLatest && len(c.reader.Unread()) == 0 {
+			if err := e.deliverResponses(time.Now()); err != nil {
+				return err
+			}
+		}
+		if isCopy {
+			if err := stopCopy(); err != nil {
+				return err
+			}
+			stopCopy, withholdsSync = s.startCopy(c, isExtended), false
+		}
+	}
+	if err := stopCopy(); err != nil || !isLatest || end == endHeld && !span.isSkipping {
+		return err
+	}
+	return e.deliverResponses(time.Now())
+}
+
+// noteEffects precedes the write of a client's messages to the primary.
+func (s *session) noteEffects(messages []byte) {
+	backend := s.connection.backend
+	for message := range pgwire.SplitMessages(messages) {
+		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
+		case 'P':
+			if name := fields.ReadName(); len(name) > 0 {
+				backend.noteParsedName(string(name))
+			}
+			fallthrough
+		case 'Q':
+			backend.effects.AddStatements(string(fields.ReadCString()), s.getDialect())
+			for _, name := range backend.effects.PreparedNames {
+				backend.noteParsedName(name[:min(len(name), pgwire.MaxNameSize)])
+			}
+			backend.effects.PreparedNames = nil
+		}
+	}
+	if unnamed := &s.span.unnamed; !unnamed.isOnConnection && len(unnamed.current) > 0 {
+		backend.effects.AddStatements(getSourceText(string(unnamed.current)), s.getDialect())
+	}
+	s.primary.keepsConnection = s.primary.keepsConnection || backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]
+}
+
+func (b *primaryBackend) noteParsedName(name string) {
+	if b.parsedNames == nil {
+		b.parsedNames = map[string]bool{}
+	}
+	b.parsedNames[name] = true
+}
+
+// startCopy forwards the client's data on another goroutine, because the backend can send notices or an error meanwhile.
+// The result ends that, and may be called again.
+func (s *session) startCopy(c *connection, isExtended bool) (stop func() error) {
+	finished := make(chan struct{})
+	var err error
+	go func() {
+		defer close(finished)
+		if err = s.relayCopyData(c, isExtended); errors.Is(err, errReadInterrupted) {
+			err = nil
+		} else if err != nil {
+			c.close()
+		}
+	}()
+	return func() error {
+		s.interruptRead()
+		<-finished
+		s.isReadInterrupted.Store(false)
+		return err
+	}
+}
+
+func (s *session) relayCopyData(c *connection, isExtended bool) error {
+	s.reader.Resize(max(copyBufferSize, len(s.reader.Unread())))
+	for output := []byte(nil); ; {
+		messageType, size, err := s.peekMessage()
+		if err != nil {
+			return err
+		}
+		message, err := s.readMessage(size)
+		if err != nil {
+			return err
+		}
+		isLast := messageType == 'c' || messageType == 'f'
+		switch {
+		case messageType == 'd' || isLast:
+			output = append(output, message...)
+		case messageType != 'H' && messageType != 'S':
+			return pgwire.NewError(pgerrcode.ProtocolViolation, "unexpected message type %d during COPY from stdin", messageType)
+		}
+		if isLast && isExtended {
+			output = pgwire.AppendMessage(output, 'H')
+		}
+		if unread := s.reader.Unread(); isLast || len(output) >= copyBufferSize || len(unread) < pgwire.HeaderSize ||
+			pgwire.GetMessageSize(unread) > len(unread) {
+			_, _ = c.conn.Write(output) // A failed write shows as a failed read.
+			output = output[:0]
+		}
+		if s.releaseMessageBudget(); isLast {
+			return nil
+		}
+	}
+}
+
+// finishPrimaryGroup handles ReadyForQuery. After a span it reads the primary's position, while the client reads the response
+// unless the role's other sessions have to know that position first.
+func (e *exchange) finishPrimaryGroup(status byte) error {
+	s, c, p := e.session, e.connection, e.session.primary
+	s.span.isSkipping = false
+	s.span.unnamed.finishGroup()
+	var positionErr error
+	isShared := p.roleWrites != nil && s.routing.GetPrimaryCause() == routing.CauseRequired
+	if status == 'I' {
+		p.held, c.hasUnnamedStatement = s.setConnection(nil), s.span.unnamed.isOnConnection
+		c.replica.transactionCount.Add(1)
+		if readAt := time.Now(); isShared {
+			var point routerlink.Point
+			point, positionErr = s.readPosition(c)
+			p.roleWrites.NoteCommit(point, readAt, time.Now())
+			s.span.hasCommit = false
+		}
+	}
+	output := e.takeGroup(pgwire.AppendMessage(nil, 'Z', string(status)), time.Now())
+	if _, err := s.client.Write(output); err != nil || status != 'I' {
+		return err
+	}
+	if s.endSpan(); !isShared {
+		_, positionErr = s.readPosition(c)
+	}
+	if isPrimaryLoss(positionErr) {
+		return explainPrimaryLoss(positionErr, false)
+	}
+	return nil // After any other error the export reads the position.
+}

@@ -1,0 +1,153 @@
+package router
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"unique"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+)
+
+// resetSQL is DISCARD ALL without the prepared statements, which the next session often shares. A connection with cursors, locks,
+// channels or temporary objects never passes to another session.
+const resetSQL = "RESET session_authorization; RESET ALL; SET role = 'none'; DISCARD PLANS; DISCARD SEQUENCES"
+
+// restoreOnPrimary gives a backend the session's settings and statements, after it has removed those of any other session.
+// It sends at least one request, so that no write is sent on a connection that has ended in the pool.
+func (s *session) restoreOnPrimary(c *connection) error {
+	var err error
+	if c.hasUnnamedStatement = false; c.owner == s {
+		_, err = s.runOneOnBackend(c, pgwire.AppendMessage(nil, 'S'))
+	} else {
+		c.owner, c.backend.effects, c.backend.parsedNames = s, statement.SessionEffects{}, nil
+		c.state.setSettings(unique.Make(routerlink.Settings("")))
+		if _, err = s.queryPrimary(c, resetSQL); err == nil {
+			s.addStatementEffects(c, maps.Keys(c.state.statements))
+		}
+	}
+	// After an export that has failed, the backend's state is newer than the session's.
+	if err != nil || s.routing.IsPinnedToPrimary() {
+		return err
+	}
+	if err := s.restoreStatementsOnPrimary(c); err != nil {
+		return err
+	}
+	err = s.assignOnPrimary(c, s.state.settings.Value())
+	if cause := convertError(err); cause != nil {
+		cause.Message = "terminating connection because its settings cannot be restored on the primary: " + cause.Message
+		return cause
+	}
+	return err
+}
+
+func (s *session) assignOnPrimary(c *connection, target routerlink.Settings) error {
+	if present := c.state.settings.Value(); present != target {
+		if sql := formatSettingsQuery(present.Decode(), target.Decode()); sql != "" {
+			s.server.metrics.restorations.Inc()
+			if _, err := s.queryPrimary(c, sql); err != nil {
+				return err
+			}
+		}
+		c.state.setSettings(unique.Make(target))
+	}
+	return nil
+}
+
+// findStatement returns a statement of the session, or the zero handle.
+func (s *session) findStatement(name string) unique.Handle[routerlink.Definition] {
+	if definition, exists := s.primary.statements.statements[name]; exists {
+		return definition
+	}
+	return s.state.statements[name]
+}
+
+// restoreStatementsOnPrimary prepares each statement under the settings that it had, and drops one that has become invalid
+// or has other types.
+func (s *session) restoreStatementsOnPrimary(c *connection) error {
+	var closings []byte
+	for name, definition := range c.state.statements {
+		if s.findStatement(name) != definition {
+			closings = pgwire.AppendMessage(closings, 'C', "S", name, pgwire.Terminator)
+			c.state.setStatement(name, routerlink.Definition{})
+		}
+		if len(closings) >= maxRequestSize {
+			if _, err := s.runOneOnBackend(c, pgwire.AppendMessage(closings, 'S')); err != nil {
+				return err
+			}
+			closings = closings[:0]
+		}
+	}
+	if len(closings) > 0 {
+		if _, err := s.runOneOnBackend(c, pgwire.AppendMessage(closings, 'S')); err != nil {
+			return err
+		}
+	}
+	missingNames := map[routerlink.Settings][]string{}
+	for _, state := range []*sessionState{&s.state, &s.primary.statements} {
+		for name, definition := range state.statements {
+			if settings := definition.Value().Settings; !c.state.hasStatement(name) {
+				missingNames[settings] = append(missingNames[settings], name)
+			}
+		}
+	}
+	for settings, names := range missingNames {
+		err := s.assignOnPrimary(c, s.state.settings.Value().ReplaceAnalysisSettings(settings))
+		for err == nil && len(names) > 0 {
+			names, err = s.prepareOnPrimary(c, names)
+		}
+		if isPrimaryLoss(err) {
+			return err
+		}
+		for _, name := range names {
+			s.setPrimaryStatement(c, name, routerlink.Definition{})
+		}
+	}
+	return nil
+}
+
+// prepareOnPrimary prepares a prefix of names in one round trip, and returns the rest.
+func (s *session) prepareOnPrimary(c *connection, names []string) (rest []string, err error) {
+	s.server.metrics.restorations.Inc()
+	var messages []byte
+	count := 0
+	for ; count < len(names); count++ {
+		source := s.findStatement(names[count]).Value().Source
+		if count > 0 && len(messages)+len(source) > maxRequestSize {
+			break
+		}
+		if messages = append(messages, source...); source[0] == 'P' {
+			messages = pgwire.AppendMessage(pgwire.AppendMessage(messages, 'D', "S", names[count], pgwire.Terminator), 'S')
+		}
+	}
+	results, err := s.runOnBackend(c, messages, count)
+	if err != nil {
+		return nil, err
+	}
+	s.addStatementEffects(c, slices.Values(names[:count]))
+	for index, result := range results {
+		name := names[index]
+		definition := s.findStatement(name).Value()
+		if result.err == nil && (definition.Signature == 0 || definition.Signature == result.signature.GetHash()) {
+			c.state.setStatement(name, definition)
+			continue
+		}
+		s.setPrimaryStatement(c, name, routerlink.Definition{})
+		if _, err := s.runOneOnBackend(c, pgwire.AppendMessage(pgwire.AppendMessage(nil, 'C', "S", name, pgwire.Terminator), 'S')); err != nil {
+			return nil, err
+		}
+	}
+	return names[count:], nil
+}
+
+// addStatementEffects covers the session's statements that the client can run on c without sending their text.
+func (s *session) addStatementEffects(c *connection, names iter.Seq[string]) {
+	for name := range names {
+		if definition := s.findStatement(name); definition != (unique.Handle[routerlink.Definition]{}) {
+			c.backend.effects.AddStatements(getSourceText(definition.Value().Source), s.getDialect())
+		}
+	}
+	c.backend.effects.PreparedNames = nil
+}

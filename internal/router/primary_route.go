@@ -1,0 +1,162 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/router/routing"
+)
+
+// routeRequest moves the span to the primary if its latest request belongs there.
+func (s *session) routeRequest() error {
+	for s.routing.CanMoveToPrimary() {
+		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
+		if !s.routing.Route(found.Target, s.server.fleet.view.Load().states, time.Now()) {
+			break
+		}
+		if err := s.exportState(); err != nil { // It can reveal the prepared statements that the request names.
+			return err
+		}
+	}
+	if s.routing.IsOnPrimary() && s.connection != nil && s.connection.backend == nil {
+		s.discardConnection()
+	}
+	return nil
+}
+
+// classifyRequests reads the SQL in messages, and that of the prepared statements which they use.
+func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
+	p, dialect := s.primary, s.getDialect()
+	addStatement := func(name string, isExecuted bool) {
+		definition, isPrimaryOnly := p.statements.statements[name]
+		if isPrimaryOnly {
+			found.Target = statement.TargetPrimary
+		} else if definition = s.state.statements[name]; !s.state.hasStatement(name) {
+			return
+		}
+		if isExecuted {
+			found.Add(getSourceText(definition.Value().Source), dialect)
+		}
+	}
+	hasUnnamedParse := false
+	for message := range pgwire.SplitMessages(messages) {
+		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
+		case 'F':
+			found.Target = statement.TargetPrimary
+		case 'Q':
+			found.Add(string(fields.ReadCString()), dialect)
+		case 'P':
+			name := fields.ReadName()
+			addStatement(string(name), false)
+			found.Add(string(fields.ReadCString()), dialect)
+			hasUnnamedParse = hasUnnamedParse || len(name) == 0
+		case 'B', 'D', 'C':
+			if message[0] == 'B' {
+				fields.ReadName()
+			} else if fields.ReadUint8() != 'S' {
+				continue
+			}
+			if name := fields.ReadName(); len(name) > 0 {
+				addStatement(string(name), message[0] != 'C')
+			} else if unnamed := s.span.unnamed.current; !hasUnnamedParse && len(unnamed) > 0 && message[0] != 'C' {
+				found.Add(getSourceText(string(unnamed)), dialect)
+			}
+		}
+	}
+	for _, name := range found.StatementNames {
+		addStatement(name[:min(len(name), pgwire.MaxNameSize)], true)
+	}
+	if found.ResetsSession && (p.held != nil || p.last != nil) || s.state.settings == p.refusedSettings {
+		found.Target = statement.TargetPrimary
+	}
+	return found
+}
+
+// getSourceText returns the SQL in a Parse or Query message.
+func getSourceText(source string) string {
+	fields := pgwire.FieldReader{Rest: []byte(source[pgwire.HeaderSize:])}
+	if source[0] == 'P' {
+		fields.ReadName()
+	}
+	return string(fields.ReadCString())
+}
+
+func (s *session) getDialect() statement.Dialect {
+	if p := s.primary; p.dialectParameters != s.parameters {
+		p.dialectParameters, p.dialect = s.parameters, statement.Dialect{BackslashEscapes: s.parameters.get("standard_conforming_strings") == "off",
+			Encoding: statement.ParseEncoding(s.parameters.get("client_encoding"))}
+	}
+	return s.primary.dialect
+}
+
+// hideStandby replaces the ParameterStatus messages from which a driver would conclude that it cannot write.
+func hideStandby(message []byte) []byte {
+	name, _, _ := bytes.Cut(message[pgwire.HeaderSize:], []byte(pgwire.Terminator))
+	if string(name) == "in_hot_standby" || string(name) == "default_transaction_read_only" {
+		return pgwire.AppendMessage(nil, 'S', string(name), pgwire.Terminator, "off", pgwire.Terminator)
+	}
+	return message
+}
+
+// isAttachDue reports whether the session must see more than its latest Attach has asked for.
+func (s *session) isAttachDue() bool {
+	p := s.primary
+	if p == nil || p.roleWrites == nil {
+		return p != nil && p.hasLeftReplica
+	}
+	_, latestAt := p.roleWrites.GetLatest()
+	return p.hasLeftReplica || !latestAt.Equal(p.attachedWriteAt)
+}
+
+// addWrites makes attach wait for the writes that the session must see. The client has not asked for a replica, so that
+// wait is as long as the one for a connection.
+func (s *session) addWrites(attach *routerlink.Attach) {
+	p := s.primary
+	if p.hasLeftReplica = false; s.routing.HasSeenPrimary() {
+		attach.WaitTimeout = s.server.config.ConnectTimeout
+	}
+	if p.roleWrites == nil {
+		return
+	}
+	if attach.Write, p.attachedWriteAt = p.roleWrites.GetLatest(); !p.attachedWriteAt.IsZero() {
+		attach.WriteAge, attach.WaitTimeout = max(time.Since(p.attachedWriteAt), time.Nanosecond), s.server.config.ConnectTimeout
+	}
+}
+
+// divertToPrimary returns a fault with cause if the span can start again on the primary, and else nil.
+func (s *session) divertToPrimary(cause error) error {
+	if action := s.decide(routing.FaultPrimary, routing.Attempt{}); action != routing.ActionContinue {
+		return &fault{kind: routing.FaultPrimary, cause: cause, action: action}
+	}
+	return nil
+}
+
+// keepOnPrimary handles a statement that a replica has not restored as it is. It reports whether the replica's copy can replace it.
+func (s *session) keepOnPrimary(name string, restored routerlink.Definition) (isEquivalent bool) {
+	definition := s.state.statements[name].Value()
+	// A gateway does not describe a statement that may write, and the two can record equal settings differently.
+	if restored.Source == definition.Source && (restored.Signature == 0 || restored.Signature == definition.Signature) {
+		return true
+	}
+	s.primary.statements.setStatement(name, definition)
+	return false
+}
+
+// finishRestoration follows restoreState. It moves the span to the primary if the replica has refused the settings or a statement
+// that the span uses.
+func (s *session) finishRestoration(refusal *replicaError) error {
+	if refusal != nil {
+		s.primary.refusedSettings = s.state.settings
+		return s.divertToPrimary(refusal)
+	}
+	s.state.setSettings(s.connection.state.settings) // The replica's form of settings that come from the primary.
+	s.routing.NoteMaxStaleness(s.connection.state.maxStaleness)
+	if len(s.primary.statements.statements) > 0 && s.classifyRequests(s.span.messages).Target == statement.TargetPrimary {
+		return s.divertToPrimary(errors.New("the replica cannot prepare a statement of the session"))
+	}
+	return nil
+}

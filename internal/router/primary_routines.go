@@ -1,0 +1,68 @@
+package router
+
+import (
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"slipstream/internal/gateway/statement"
+)
+
+// routineEffects is what the primary's routines can do to a session.
+type routineEffects struct {
+	// version changes with any routine.
+	version          string
+	placeholderNames []string
+	// hidingNames has the routines for which statement.SessionEffects.HasHiddenState holds, and their callers.
+	// alwaysHidesState is set if a trigger can run one.
+	hidingNames      map[string]bool
+	alwaysHidesState bool
+}
+
+// listRoutinesSQL omits the routines in C, and Slipstream's own, which assign settings only for their transaction.
+const listRoutinesSQL = `SELECT pg_catalog.encode(pg_catalog.convert_to(proname, pg_catalog.getdatabaseencoding()), 'hex'),
+	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', prosrc, pg_catalog.pg_get_function_sqlbody(p.oid)),
+		pg_catalog.getdatabaseencoding()), 'hex'),
+	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype)
+FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND nspname <> 'slipstream'`
+
+func (s *session) readRoutines(c *connection, version string) (*routineEffects, error) {
+	rows, err := s.queryPrimary(c, listRoutinesSQL)
+	if err != nil {
+		return nil, err
+	}
+	routines := &routineEffects{version: version, hidingNames: map[string]bool{}}
+	placeholderNames, isTrigger, callers := map[string]bool{}, map[string]bool{}, map[string][]string{}
+	var reached []string
+	for _, row := range rows {
+		decodedName, _ := hex.DecodeString(row[0])
+		source, _ := hex.DecodeString(row[1])
+		name, effects := statement.LowerASCII(string(decodedName)), statement.SessionEffects{PlaceholderNames: placeholderNames}
+		if effects.AddCode(string(source)); effects.HasHiddenState || effects.HasUnknownCalls {
+			reached = append(reached, name)
+		}
+		for called := range effects.Calls {
+			callers[called] = append(callers[called], name)
+		}
+		isTrigger[name] = isTrigger[name] || row[2] == "t"
+	}
+	for ; len(reached) > 0; reached = reached[1:] {
+		if name := reached[0]; !routines.hidingNames[name] {
+			routines.hidingNames[name], reached = true, append(reached, callers[name]...)
+			routines.alwaysHidesState = routines.alwaysHidesState || isTrigger[name]
+		}
+	}
+	routines.placeholderNames = slices.Collect(maps.Keys(placeholderNames))
+	return routines, nil
+}
+
+// canHideState reports whether statements with effects may have left state through a routine that no export shows.
+func (r *routineEffects) canHideState(effects *statement.SessionEffects) bool {
+	for name := range r.hidingNames {
+		if effects.Calls[name] || effects.HasUnknownCalls {
+			return true
+		}
+	}
+	return r.alwaysHidesState
+}
