@@ -180,7 +180,7 @@ func (e *exchange) fillBuffer(maxSize int) error {
 		return errShutdown
 	}
 	if c.backend != nil {
-		return &fault{kind: routing.FaultLost, cause: fmt.Errorf("%w: %v", errPrimaryLost, err)}
+		return &fault{kind: routing.FaultLost, cause: newPrimaryLoss(err)}
 	}
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return &fault{kind: e.getLossKind(), cause: fmt.Errorf("the connection to replica %s has ended: %w", c.replica.address, err)}
@@ -266,6 +266,11 @@ func (e *exchange) relayResponse(message []byte) error {
 	case 'T':
 		span.output = appendComparableDescription(span.output[:0], message)
 		comparable = span.output
+		fallthrough
+	case 't':
+		if err := e.checkDescription(message); err != nil {
+			return err
+		}
 	}
 	for reader := &e.connection.reader; ; comparable = message {
 		if !r.add(message, comparable) {
@@ -317,7 +322,7 @@ func (e *exchange) takeResponses(now time.Time) []byte {
 	s := e.session
 	r := &s.span.responses
 	e.notePoint()
-	if s.span.hasCommit && s.primary.roleWrites != nil {
+	if s.span.hasCommit {
 		s.primary.roleWrites.NoteCommit(routerlink.Point{}, now, now)
 	}
 	s.span.hasCommit = false

@@ -74,11 +74,7 @@ func (s *session) logIn() error {
 	}
 	s.pool, s.peer.ChannelBinding = server.joinPool(startup.Parameters, s.peer, grant), nil
 	if grant.Credentials != nil && server.primary != nil {
-		s.primary, s.routing.Primary = &primarySession{}, &server.primary.access
-		if server.config.SharesRoleWrites {
-			role := startup.Parameters["user"]
-			s.primary.roleWrites = server.primary.getRoleWrites(role[:min(len(role), pgwire.MaxNameSize)])
-		}
+		s.primary, s.routing.Primary = server.primary.newSession(startup.Parameters["user"]), &server.primary.access
 	}
 	s.routing.BeginRequest()
 	output := pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(pgwire.AuthenticationOK))

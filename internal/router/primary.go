@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/primary"
 	"slipstream/internal/router/routing"
 )
@@ -28,7 +29,7 @@ type primaryServer struct {
 	fallbackCount atomic.Uint64
 	// failure is why the latest login has failed, or nil.
 	failure atomic.Pointer[string]
-	// roleWrites has a *routing.RoleWrites for each role name, with Config.SharesRoleWrites.
+	// roleWrites has a *routing.RoleWrites for each role name.
 	roleWrites sync.Map
 }
 
@@ -57,9 +58,11 @@ func newPrimaryServer(config Config) (*primaryServer, error) {
 	return p, nil
 }
 
-func (p *primaryServer) getRoleWrites(role string) *routing.RoleWrites {
-	writes, _ := p.roleWrites.LoadOrStore(role, &routing.RoleWrites{})
-	return writes.(*routing.RoleWrites)
+func (p *primaryServer) newSession(role string) *primarySession {
+	writes, _ := p.roleWrites.LoadOrStore(role[:min(len(role), pgwire.MaxNameSize)], &routing.RoleWrites{})
+	session := &primarySession{roleWrites: writes.(*routing.RoleWrites), needsAttach: true}
+	session.awaitedWrite, session.awaitedWriteAt = session.roleWrites.GetLatest()
+	return session
 }
 
 // closeFormerPrimaries ends the connections to a server that the replicas no longer follow, which may be silent or still accept writes.

@@ -60,7 +60,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
 	}
 	s.routing.NoteSentToPrimary()
-	c.backend.hasPosition, s.primary.hasLeftReplica = false, true
+	c.backend.hasPosition, s.primary.needsAttach = false, true
 	if err := e.write(span.output); err != nil {
 		return err
 	}
@@ -204,23 +204,28 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	s.span.isSkipping = false
 	s.span.unnamed.finishGroup()
 	var positionErr error
-	isShared := p.roleWrites != nil && s.routing.GetPrimaryCause() == routing.CauseRequired
+	mayHaveWritten := status == 'I' && s.routing.GetPrimaryCause() == routing.CauseRequired
+	readPosition := func() {
+		readAt := time.Now()
+		var point routerlink.Point
+		if point, positionErr = s.readPosition(c); mayHaveWritten {
+			p.roleWrites.NoteCommit(point, readAt, time.Now())
+		}
+	}
+	readsFirst := mayHaveWritten && s.server.config.SharesRoleWrites
 	if status == 'I' {
 		p.held, c.hasUnnamedStatement = s.setConnection(nil), s.span.unnamed.isOnConnection
 		c.replica.transactionCount.Add(1)
-		if readAt := time.Now(); isShared {
-			var point routerlink.Point
-			point, positionErr = s.readPosition(c)
-			p.roleWrites.NoteCommit(point, readAt, time.Now())
-			s.span.hasCommit = false
+		if s.span.hasCommit = mayHaveWritten && !readsFirst; readsFirst {
+			readPosition()
 		}
 	}
 	output := e.takeGroup(pgwire.AppendMessage(nil, 'Z', string(status)), time.Now())
 	if _, err := s.client.Write(output); err != nil || status != 'I' {
 		return err
 	}
-	if s.endSpan(); !isShared {
-		_, positionErr = s.readPosition(c)
+	if s.endSpan(); !readsFirst {
+		readPosition()
 	}
 	if isPrimaryLoss(positionErr) {
 		return explainPrimaryLoss(positionErr, false)

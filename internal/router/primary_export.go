@@ -173,6 +173,9 @@ func (s *session) addStatements(c *connection, rows [][]string) error {
 				types = binary.BigEndian.AppendUint32(types, uint32(parsed))
 			}
 			definition.Source = string(pgwire.AppendMessage(nil, 'P', name, pgwire.Terminator, text, pgwire.Terminator, string(types)))
+			if descriptions[index].signature.HasUserTypes {
+				s.routing.NoteUserTypes()
+			}
 			if definition.Signature = descriptions[index].signature.GetHash(); descriptions[index].err != nil {
 				definition.Signature = unmatchedSignature
 			}

@@ -30,7 +30,7 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 			results[index].err = response
 			continue
 		} else if err != nil {
-			return nil, fmt.Errorf("%w: %v", errPrimaryLost, err)
+			return nil, newPrimaryLoss(err)
 		}
 		switch result, fields := &results[index], (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
 		case 'Z':
@@ -55,6 +55,9 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 }
 
 var errPrimaryLost = errors.New("the connection to the primary has ended")
+
+// newPrimaryLoss keeps only the text of cause, because a backend's fatal error is no answer to the client.
+func newPrimaryLoss(cause error) error { return fmt.Errorf("%w: %s", errPrimaryLost, cause.Error()) }
 
 func isPrimaryLoss(err error) bool { return errors.Is(err, errPrimaryLost) }
 

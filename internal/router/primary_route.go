@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 func (s *session) routeRequest() error {
 	for s.routing.CanMoveToPrimary() {
 		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
+		if found.BeginsTransaction && found.Target != statement.TargetPrimary { // It could not move at its first such type.
+			s.routing.NoteUserTypes()
+		}
 		if !s.routing.Route(found.Target, s.server.fleet.view.Load().states, time.Now()) {
 			break
 		}
@@ -53,6 +57,7 @@ func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 			name := fields.ReadName()
 			addStatement(string(name), false)
 			found.Add(string(fields.ReadCString()), dialect)
+			s.noteTypes('t', fields.Rest) // The rest has the form of a ParameterDescription.
 			hasUnnamedParse = hasUnnamedParse || len(name) == 0
 		case 'B', 'D', 'C':
 			if message[0] == 'B' {
@@ -105,25 +110,30 @@ func hideStandby(message []byte) []byte {
 // isAttachDue reports whether the session must see more than its latest Attach has asked for.
 func (s *session) isAttachDue() bool {
 	p := s.primary
-	if p == nil || p.roleWrites == nil {
-		return p != nil && p.hasLeftReplica
+	if p == nil || p.needsAttach || !s.server.config.SharesRoleWrites {
+		return p != nil && p.needsAttach
 	}
 	_, latestAt := p.roleWrites.GetLatest()
-	return p.hasLeftReplica || !latestAt.Equal(p.attachedWriteAt)
+	return !latestAt.Equal(p.awaitedWriteAt)
 }
 
 // addWrites makes attach wait for the writes that the session must see. The client has not asked for a replica, so that
 // wait is as long as the one for a connection.
+//
+// Many programs write on one connection and read on their next one. So a session also waits for its role's writes before its
+// login, unless it accepts stale reads by a bound of its own or by the outage policy.
 func (s *session) addWrites(attach *routerlink.Attach) {
-	p := s.primary
-	if p.hasLeftReplica = false; s.routing.HasSeenPrimary() {
-		attach.WaitTimeout = s.server.config.ConnectTimeout
+	p, config := s.primary, &s.server.config
+	if p.needsAttach = false; config.SharesRoleWrites {
+		p.awaitedWrite, p.awaitedWriteAt = p.roleWrites.GetLatest()
+	} else if s.routing.HasStatedStaleness() || s.server.fleet.view.Load().isInOutage {
+		p.awaitedWriteAt = time.Time{}
 	}
-	if p.roleWrites == nil {
-		return
+	if !p.awaitedWriteAt.IsZero() {
+		attach.Write, attach.WriteAge = p.awaitedWrite, max(time.Since(p.awaitedWriteAt), time.Nanosecond)
 	}
-	if attach.Write, p.attachedWriteAt = p.roleWrites.GetLatest(); !p.attachedWriteAt.IsZero() {
-		attach.WriteAge, attach.WaitTimeout = max(time.Since(p.attachedWriteAt), time.Nanosecond), s.server.config.ConnectTimeout
+	if attach.WriteAge != 0 || s.routing.HasSeenPrimary() {
+		attach.WaitTimeout = config.ConnectTimeout
 	}
 }
 
@@ -159,4 +169,25 @@ func (s *session) finishRestoration(refusal *replicaError) error {
 		return s.divertToPrimary(errors.New("the replica cannot prepare a statement of the session"))
 	}
 	return nil
+}
+
+// noteTypes takes the body of a ParameterDescription or RowDescription, and reports whether it has a type that is not built in.
+func (s *session) noteTypes(messageType byte, body []byte) (hasUserTypes bool) {
+	var signature routerlink.Signature
+	if signature.AddResponse(messageType, body); signature.HasUserTypes {
+		s.routing.NoteUserTypes()
+	}
+	return signature.HasUserTypes
+}
+
+// checkDescription keeps a replica's own OIDs of types from a client that also gets the primary's.
+func (e *exchange) checkDescription(message []byte) error {
+	s, c := e.session, e.connection
+	if s.primary == nil || !s.noteTypes(message[0], message[pgwire.HeaderSize:]) || c.backend != nil {
+		return nil
+	}
+	if state := s.server.fleet.view.Load().states.Find(c.replica.id); state != nil && state.TypeOIDs.IsPrimary {
+		return nil
+	}
+	return cmp.Or[error](s.divertToPrimary(errOtherTypeOIDs), errOtherTypeOIDs)
 }

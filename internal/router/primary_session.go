@@ -35,11 +35,12 @@ type primarySession struct {
 	// refusedSettings are the latest that a replica has not accepted.
 	refusedSettings unique.Handle[routerlink.Settings]
 
-	// hasLeftReplica is set from a span on the primary to the next Attach.
-	hasLeftReplica bool
-	// roleWrites is nil without Config.SharesRoleWrites. attachedWriteAt is its time at the latest Attach.
-	roleWrites      *routing.RoleWrites
-	attachedWriteAt time.Time
+	// needsAttach is set from the login, and from a span on the primary, to the next Attach.
+	needsAttach bool
+	roleWrites  *routing.RoleWrites
+	// awaitedWrite and awaitedWriteAt are its state at the login, or with Config.SharesRoleWrites at the latest Attach.
+	awaitedWrite   routerlink.Point
+	awaitedWriteAt time.Time
 
 	dialect           statement.Dialect
 	dialectParameters parameterSet
@@ -122,7 +123,7 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 	}
 	if err != nil {
 		if s.discardHeld(); wasIdle && convertError(err) == nil {
-			return fmt.Errorf("%w: %v", errExpiredConnection, err)
+			return fmt.Errorf("%w: %w", errExpiredConnection, err)
 		}
 		return err
 	}

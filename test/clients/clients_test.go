@@ -101,31 +101,37 @@ func (e *environment) runDriverScript(t *testing.T, variables []string, program 
 	}
 }
 
-func testPsycopg(t *testing.T, e *environment) {
+func testPsycopg(t *testing.T, e *environment) { e.runPython(t, "testdata/psycopg_client.py") }
+
+func (e *environment) runPython(t *testing.T, script string) {
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		if exec.Command(python, "-c", "import psycopg").Run() == nil {
-			e.runDriverScript(t, nil, python, "testdata/psycopg_client.py")
+			e.runDriverScript(t, nil, python, script)
 			return
 		}
 	}
 	t.Skip("psycopg 3 is not installed (Debian package python3-psycopg)")
 }
 
-func testNodePostgres(t *testing.T, e *environment) {
+func testNodePostgres(t *testing.T, e *environment) { e.runNode(t, "testdata/node_client.js") }
+
+func (e *environment) runNode(t *testing.T, script string) {
 	globalModules, _ := exec.Command("npm", "root", "--global").Output()
 	variables := []string{"NODE_PATH=" + strings.Join([]string{os.Getenv("NODE_PATH"), strings.TrimSpace(string(globalModules)), "/usr/share/nodejs"}, ":")}
 	probe := exec.Command("node", "-e", "require('pg')")
 	if probe.Env = append(os.Environ(), variables...); probe.Run() != nil {
 		t.Skip("node-postgres is not installed (npm install --global pg, or Debian package node-pg)")
 	}
-	e.runDriverScript(t, variables, "node", "testdata/node_client.js")
+	e.runDriverScript(t, variables, "node", script)
 }
 
-func testJDBC(t *testing.T, e *environment) {
+func testJDBC(t *testing.T, e *environment) { e.runJava(t, "testdata/JdbcClient.java") }
+
+func (e *environment) runJava(t *testing.T, source string) {
 	const driver = "/usr/share/java/postgresql.jar"
 	_, compilerErr := exec.LookPath("javac")
 	if _, driverErr := os.Stat(driver); driverErr != nil || compilerErr != nil {
 		t.Skip("a JDK or the JDBC driver is not installed (Debian packages default-jdk-headless and libpostgresql-jdbc-java)")
 	}
-	e.runDriverScript(t, nil, "java", "-cp", driver, "testdata/JdbcClient.java")
+	e.runDriverScript(t, nil, "java", "-cp", driver, source)
 }

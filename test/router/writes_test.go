@@ -92,6 +92,15 @@ func testOwnWrites(t *testing.T, f *fleet) {
 	f.connect(t, "options=-c slipstream.max_staleness=off").expect("SELECT value FROM counter", "49 I")
 	f.relayLinks[0].heal()
 	c.expectResponse("the read after the write", "-1 I")
+
+	// So does a read on a connection that follows the write.
+	f.relayLinks[0].cut()
+	c.expect("UPDATE counter SET value = -2", "I")
+	later := f.connect(t)
+	later.sendQuery("SELECT value FROM counter")
+	f.connect(t, "options=-c slipstream.max_staleness=off").expect("SELECT value FROM counter", "-1 I")
+	f.relayLinks[0].heal()
+	later.expectResponse("the read on a later connection", "-2 I")
 }
 
 func testSettingsFollowWrites(t *testing.T, f *fleet) {

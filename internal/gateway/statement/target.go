@@ -21,6 +21,8 @@ type Routing struct {
 	StatementNames []string
 	// ResetsSession is set by DISCARD and DEALLOCATE ALL.
 	ResetsSession bool
+	// BeginsTransaction is set by BEGIN and START TRANSACTION.
+	BeginsTransaction bool
 	// ReadsSequenceState is set by currval and lastval.
 	ReadsSequenceState bool
 }
@@ -33,7 +35,7 @@ var (
 		pg_current_wal_insert_lsn pg_advisory_lock pg_advisory_lock_shared pg_try_advisory_lock pg_advisory_xact_lock pg_advisory_unlock
 		pg_advisory_unlock_all pg_cancel_backend pg_terminate_backend pg_reload_conf`)
 	// catalogNames return OIDs or definitions without a relation whose name starts with pg_.
-	catalogNames = makeSet("information_schema regclass to_regclass pg_get_serial_sequence")
+	catalogNames = makeSet("information_schema regclass to_regclass regtype to_regtype pg_get_serial_sequence")
 	// standbySettings have fixed values on a replica, from which drivers would take their defaults.
 	standbySettings = makeSet("transaction_isolation transaction_read_only default_transaction_read_only in_hot_standby")
 )
@@ -68,6 +70,7 @@ func (r *Routing) classifyCommand(s Scanner) Target {
 	case command.Kind == Refused, command.Command == CommandDo, start.current.isWord("call"), command.HeldCursor != "":
 		return TargetPrimary
 	case command.Kind == Begin:
+		r.BeginsTransaction = true
 		target := TargetPrimary
 		for ; !start.current.endsStatement(); start.advance() {
 			if lookahead := start; lookahead.acceptWords("read", "only") {

@@ -11,7 +11,11 @@ import (
 
 // Signature identifies the types of a prepared statement's parameters and results, on any replica. Drivers cache them, and PostgreSQL
 // keeps them fixed. So a router must not replace the statement by one that has the same text but, after a schema change, other types.
-type Signature struct{ parameters, results uint64 }
+type Signature struct {
+	parameters, results uint64
+	// HasUserTypes is set if one of the types is not built in.
+	HasUserTypes bool
+}
 
 // GetHash returns Definition.Signature.
 func (s Signature) GetHash() uint64 { return s.parameters ^ s.results }
@@ -21,7 +25,8 @@ func (s *Signature) AddResponse(responseType byte, body []byte) {
 	const originSize, typeLengthSize, modifierSize, formatSize = 6, 2, 4, 2
 	fields, portable := pgwire.FieldReader{Rest: body}, []byte{responseType}
 	appendType := func() { // The OIDs of other types than the built-in ones are each replica's own.
-		portable = binary.BigEndian.AppendUint32(portable, min(uint32(fields.ReadInt32()), change.FirstUserOID))
+		typeOID := min(uint32(fields.ReadInt32()), change.FirstUserOID)
+		portable, s.HasUserTypes = binary.BigEndian.AppendUint32(portable, typeOID), s.HasUserTypes || typeOID == change.FirstUserOID
 	}
 	switch responseType {
 	case 't':

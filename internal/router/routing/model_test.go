@@ -31,6 +31,7 @@ type model struct {
 	isTransactionLost bool
 	status            byte
 	newestPosition    change.Position
+	primaryModel
 }
 
 func (m *model) check(isTrue bool, format string, arguments ...any) {
@@ -112,11 +113,15 @@ func (m *model) runGroup() {
 		m.isTruncated = true
 	}
 	s.BeginRequest()
+	if m.route() {
+		return
+	}
 	refusals := map[ReplicaID]int{}
 	var isCanceled, hasDelivered, hasBegun, isReplay, hasRaisedBound bool
 	var faultCount, slowCount, lossCount, storeLossCount int
 	for {
 		m.changeFleet()
+		m.check(!m.hasUnexportedState && !m.isPinnedToPrimary, "a span runs on a replica without the session's state on the primary")
 		fault, isFault := FaultUnavailable, true
 		if m.hasConnection || m.choose(refusals) {
 			if m.hasChance(3) {
@@ -134,12 +139,13 @@ func (m *model) runGroup() {
 		}
 		isCanceled = isCanceled || m.hasChance(3)
 		attempt := Attempt{Duration: time.Duration(m.random.IntN(2)) * time.Second, IsCanceled: isCanceled, IsInOutage: m.hasChance(5)}
+		attempt.NeedsPrimary = m.hasChance(50)
 		attempt.HasHigherBound = attempt.IsInOutage && m.hasChance(50)
 		action := s.Decide(fault, attempt, m.fleet, &m.budget, m.now)
 		m.history = append(m.history, fmt.Sprintf("%s on %d in %c: %s", fault, s.Replica, m.status, action))
 		m.actionCounts[action]++
 
-		isBound, isRefusal := m.isPinned || m.hasEffect, fault <= FaultMissing
+		isBound, isRefusal := m.isPinned || m.hasEffect, fault.IsRefusal()
 		hasFreshReplica := slices.ContainsFunc(m.fleet,
 			func(r Replica) bool { return r.ID != s.Replica && r.IsServing && r.Staleness < time.Second })
 		isDown := fault == FaultLost || fault == FaultStoreLost || fault == FaultSilent && !m.fleet.Find(s.Replica).IsServing
@@ -189,6 +195,13 @@ func (m *model) runGroup() {
 			m.status, m.hasConnection, m.isTruncated, m.isTransactionLost = s.FinishFailedGroup(), false, false, expected == 'E'
 			m.check(m.status == expected, "the status after an error is %c, expected %c", m.status, expected)
 			return
+		case ActionPrimary:
+			m.check(!isBound && !isCanceled && !hasDelivered && m.status == 'I', "a span moves to the primary midway")
+			m.check(s.GetPrimaryCause() == CauseFallback || fault == FaultPrimary || fault == FaultMissing && attempt.NeedsPrimary,
+				"a read goes to the primary for the fault %s without a slot", fault)
+			if m.hasConnection = false; m.runOnPrimary() {
+				return
+			}
 		case ActionClose:
 			m.check(isBound || fault == FaultHistory, "a session ends although its state can be reproduced")
 			m.isClosed = true
@@ -227,6 +240,9 @@ func TestModel(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := &model{t: t, random: random, now: time.Unix(1000, 0), fleet: newFleet(1 + random.IntN(5)), session: NewSession(), status: 'I',
 			history: []string{fmt.Sprint("seed ", seed)}, actionCounts: &actionCounts}
+		if seed%2 == 1 {
+			m.session.Primary = &PrimaryAccess{FallbackLimit: random.IntN(2)}
+		}
 		for range 60 {
 			if m.runGroup(); m.isClosed {
 				break

@@ -91,7 +91,7 @@ func (s *Session) CanMoveToPrimary() bool {
 func (s *Session) Route(target statement.Target, fleet Fleet, now time.Time) (needsExport bool) {
 	switch {
 	case !s.CanMoveToPrimary():
-	case target == statement.TargetPrimary, s.primary.isPinned && now.Sub(s.primary.exportedAt) < pinCheckInterval:
+	case target == statement.TargetPrimary, s.lacksTypes(fleet), s.primary.isPinned && now.Sub(s.primary.exportedAt) < pinCheckInterval:
 		s.span.primaryCause = CauseRequired
 	case target == statement.TargetCatalog && s.enterPrimary(CauseCatalog, now):
 	case s.Primary.FallbackLimit > 0 && !s.hasFreshReplica(fleet) && s.enterPrimary(CauseFallback, now):

@@ -11,6 +11,9 @@ type TypeOIDs struct {
 // keepsTypes reports whether the OIDs of types that the client may have cached have the same meaning on r.
 func (s *Session) keepsTypes(r *Replica) bool {
 	previous, next := s.typeOIDs, r.TypeOIDs
+	if s.Primary != nil {
+		return !s.hasReadTypes || next.IsPrimary
+	}
 	return !s.hasReadTypes || previous.IsPrimary && next.IsPrimary || previous.Replica == next.Replica && previous.SeedID == next.SeedID
 }
 
@@ -21,4 +24,20 @@ func (s *Session) AdmitTypes(r *Replica) bool {
 	}
 	s.typeOIDs = r.TypeOIDs
 	return true
+}
+
+// NoteUserTypes records that a session with a primary may exchange the OID of a type that is not built in. From then on it uses
+// only the primary, and the replicas that have its OIDs.
+func (s *Session) NoteUserTypes() { s.hasReadTypes = true }
+
+// lacksTypes reports whether only the OIDs of their types keep the session from the serving replicas.
+func (s *Session) lacksTypes(fleet Fleet) (isLacking bool) {
+	for index := range fleet {
+		if r := &fleet[index]; r.IsServing && s.keepsTypes(r) {
+			return false
+		} else if r.IsServing {
+			isLacking = true
+		}
+	}
+	return isLacking
 }
