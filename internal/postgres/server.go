@@ -98,6 +98,9 @@ func Open(config Config) (*Server, error) {
 		if server.log, err = serverlog.New(cmp.Or(config.Settings["log_min_messages"], "warning")); err != nil {
 			return nil, errors.Join(err, server.directory.Close())
 		}
+		if err = server.log.LimitProcesses(server.ListRunningProcesses); err != nil {
+			return nil, errors.Join(err, server.log.Close(), server.directory.Close())
+		}
 	}
 	return server, nil
 }

@@ -64,6 +64,7 @@ type Log struct {
 	record        recordState
 	subscriptions map[uint32]*Subscription
 	output        []byte
+	limit         sizeLimit
 }
 
 // New returns an empty log. minimumLevel is the value of log_min_messages that applies to the log file.
@@ -104,6 +105,9 @@ func (l *Log) ListArguments() []string {
 // CopyUntil reads the log and writes the other records to output, until stop is closed and once more.
 // Without it, the log's memory is freed only while subscribers collect their records.
 func (l *Log) CopyUntil(stop <-chan struct{}, output io.Writer) {
+	l.mutex.Lock()
+	l.limit.latest, l.limit.lowest = 0, 0 // A new postmaster has none.
+	l.mutex.Unlock()
 	ticker := time.NewTicker(copyInterval)
 	defer ticker.Stop()
 	for isStopped := false; !isStopped; {
@@ -136,6 +140,9 @@ func (l *Log) getSize() (int64, error) {
 // readRecords passes on everything up to the present size, except the start of a line that is still being written. It requires mutex.
 func (l *Log) readRecords() error {
 	size, err := l.getSize()
+	if err == nil {
+		size, err = l.advanceLimit(size)
+	}
 	for offset := l.readOffset.Load(); err == nil && offset < size; {
 		var count int
 		if count, err = l.file.ReadAt(l.buffer[:min(size-offset, readBufferSize)], offset); err != nil {
@@ -146,11 +153,17 @@ func (l *Log) readRecords() error {
 			break
 		}
 		offset += int64(consumedCount)
-		if l.readOffset.Store(offset); offset-l.freedOffset >= readBufferSize {
-			freedOffset := offset - offset%readBufferSize
-			err = unix.Fallocate(l.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, l.freedOffset, freedOffset-l.freedOffset)
-			l.freedOffset = freedOffset
-		}
+		err = l.freeRecords(offset)
+	}
+	return err
+}
+
+// freeRecords advances readOffset. It requires mutex.
+func (l *Log) freeRecords(offset int64) (err error) {
+	if l.readOffset.Store(offset); offset-l.freedOffset >= readBufferSize {
+		freedOffset := offset - offset%readBufferSize
+		err = unix.Fallocate(l.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, l.freedOffset, freedOffset-l.freedOffset)
+		l.freedOffset = freedOffset
 	}
 	return err
 }

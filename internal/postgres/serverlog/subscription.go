@@ -38,6 +38,7 @@ func (l *Log) Subscribe(processID uint32, consume func(Fragment)) *Subscription 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	_ = l.readRecords() // An earlier process can have had the ID. Collect returns the error.
+	setSizeLimit(int(processID), l.limit.latest)
 	l.subscriptions[processID] = &Subscription{log: l, processID: processID, consume: consume}
 	return l.subscriptions[processID]
 }

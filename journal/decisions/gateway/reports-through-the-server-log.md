@@ -50,7 +50,8 @@ definitions have changed, or if the session has planned something that a trace c
 
 **Limits.**
 
-- While the replica's process is stopped, a traced statement that keeps running fills memory: 29 MB/s for a loop of point queries. `RLIMIT_FSIZE` bounds
-  the offset, not the memory, and would apply to the store's data files too. `F_SEAL_GROW` forbids every append. A pipe would bound it, but
-  interleaves records above 4 KiB and makes backends wait for the reader. Any other bound needs a further process that is not stopped.
+- While the replica's process is stopped, a traced statement that keeps running fills memory: 29 MB/s for a loop of point queries. `RLIMIT_FSIZE` bounds that to 512 MiB.
+  It was first rejected, because it limits the offset and applies to data files too. But the log can start with a hole of 1 TiB, and the reader can move the limit.
+  After a failed write, each session's next statement fails. Root without `CAP_SYS_RESOURCE` cannot set the limit of another account's process, and has no bound.
+  `F_SEAL_GROW` forbids every append. A pipe interleaves records above 4 KiB and makes backends wait for the reader. A ring would need the shared file offset, whose lock every session would take.
 - Lines of the last 50 ms before the replica is killed, and those of the store's shutdown after it, do not reach `postgres.log`.
