@@ -30,6 +30,8 @@ type loginPolicy struct {
 	RefusesConnections bool
 	// IsSuperuser is set if the role is one on the primary.
 	IsSuperuser bool
+	// MockSaltKey derives the SCRAM salts of unknown roles. It is empty until a relay has been upgraded.
+	MockSaltKey string
 	// Groups is hba.Client.Groups.
 	Groups []string
 	// HasLoginTriggers is set if the store has the function slipstream.fire_login_triggers.

@@ -43,6 +43,8 @@ type request struct {
 	returnsSettings bool
 	// isMark is set on the last request of queueMark. needsReports is set on an execution whose result can be refused without an error.
 	isMark, needsReports bool
+	// hasTraceKey is set if the parameter is the key of the trace, which the context of an error or a notice can quote.
+	hasTraceKey bool
 	// hasLastingEffects is set if no rollback undoes the request.
 	hasLastingEffects bool
 	// requirements is that of the request's statement, or nil.

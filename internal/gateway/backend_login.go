@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -15,11 +14,6 @@ import (
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
-
-// listLoginSettings returns the stated names that have the gateway's prefix.
-func (l *login) listLoginSettings() []string {
-	return slices.DeleteFunc(l.listStatedSettings(), func(name string) bool { return !strings.HasPrefix(name, settingPrefix) })
-}
 
 // listStatedSettings returns the lower-case names of the parameters that the client or its role sets.
 func (l *login) listStatedSettings() []string {
@@ -36,7 +30,7 @@ func (l *login) listStatedSettings() []string {
 // connectBackend logs in to the store as the client's role.
 // The store itself checks LOGIN, CONNECT and the role's connection limit.
 func (s *session) connectBackend() bool {
-	parameters, statedNames := s.login.parameters, s.login.listLoginSettings()
+	parameters, statedNames := s.login.parameters, s.login.listStatedSettings()
 	for _, name := range statedNames {
 		if err := checkSettingName(name); err != nil {
 			s.abort(err)

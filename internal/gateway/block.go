@@ -415,7 +415,7 @@ func (s *session) verifyBlock() bool {
 		return !s.hasError
 	}
 	current.isUnverified, current.hasUncheckedEffects, current.needsCommitCheck, current.isImportable = false, false, false, false
-	s.backend.queueCommand(s.bindTraceKey(verifySQL), responseCollect)
+	s.queueWithTraceKey(verifySQL, responseCollect)
 	return s.finishVerification()
 }
 

@@ -46,6 +46,8 @@ var dumpEdits = []struct{ marker, original, replacement string }{
 	// See schemaProbeSQL. The first form is that of pg_dump 14.
 	{typesQueryMarker, " t.typtype, t.typisdefined", fmt.Sprintf(schemaProbeSQL, "t") + "t.typisdefined"},
 	{typesQueryMarker, " typtype, typisdefined", fmt.Sprintf(schemaProbeSQL, "pg_type") + "typisdefined"},
+	{typesQueryMarker, " AS isarray FROM pg_type t ", " AS isarray FROM " + probedTypesSQL + " t "},
+	{typesQueryMarker, " AS isarray FROM pg_type", " AS isarray FROM " + probedTypesSQL + " pg_type"},
 	// With --create and in an archive, pg_dump writes the definition of the database.
 	{databaseQueryMarker, "shobj_description(oid, 'pg_database')", "slipstream.get_primary_dump_field('database') ->> 'description'"},
 	{databaseQueryMarker, "SELECT tableoid, ", "SELECT 'pg_database'::regclass::oid AS tableoid, "},
@@ -60,6 +62,8 @@ const schemaProbeSQL = ` CASE WHEN %[1]s.oid IN (
 	SELECT DISTINCT ON (r.typnamespace) r.typarray FROM pg_catalog.pg_type r JOIN pg_catalog.pg_class c ON c.oid = r.typrelid
 	WHERE c.oid >= 16384 AND c.relkind <> 'c' AND r.typarray <> 0 AND (c.tableoid, c.oid) NOT IN (
 		SELECT classid, objid FROM ONLY pg_catalog.pg_depend WHERE deptype = 'e')) THEN 'd' ELSE %[1]s.typtype END AS typtype, `
+
+const probedTypesSQL = "(SELECT tableoid, * FROM pg_catalog.pg_type UNION ALL SELECT 'pg_catalog.pg_type'::regclass::oid, * FROM slipstream.list_probe_types())"
 
 // initialPrivilegesPattern matches the uses of pg_init_privs, which pg_dump 14 joins in many queries.
 var initialPrivilegesPattern = regexp.MustCompile(`(FROM|JOIN) pg_init_privs\b`)
@@ -129,7 +133,8 @@ func (s *session) prepareDumpStatement(next *statement.Statement) bool {
 	}
 	next.Text = initialPrivilegesPattern.ReplaceAllString(next.Text, "$1 slipstream.list_dumped_initial_privileges()")
 	scopes := s.dump.findUncheckedScopes(next.Text)
-	if (scopes != nil || strings.Contains(next.Text, databaseQueryMarker)) && !s.dump.hasAskedPrimary && !s.queueDumpOmissions() {
+	needsOmissions := scopes != nil || strings.Contains(next.Text, databaseQueryMarker) || strings.Contains(next.Text, typesQueryMarker)
+	if needsOmissions && !s.dump.hasAskedPrimary && !s.queueDumpOmissions() {
 		return false
 	}
 	if scopes == nil {

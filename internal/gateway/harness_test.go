@@ -64,6 +64,8 @@ type testReplica struct {
 	position      atomic.Uint64
 	isPartitioned atomic.Bool
 	storeError    atomic.Pointer[error]
+	// urgentRequestCount counts the heartbeats that a reader has waited for.
+	urgentRequestCount atomic.Int64
 }
 
 func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
@@ -78,7 +80,10 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 		Connect: func(ctx context.Context) (*pgconn.PgConn, error) {
 			return pgconn.Connect(ctx, r.store.DSN(pgtest.Database))
 		},
-		RequestHeartbeat: func(token uint64, _ bool) {
+		RequestHeartbeat: func(token uint64, isUrgent bool) {
+			if isUrgent {
+				r.urgentRequestCount.Add(1)
+			}
 			if !r.isPartitioned.Load() {
 				r.publisher.ConfirmFresh(token, change.Position(r.position.Load()))
 			}

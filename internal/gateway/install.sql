@@ -152,7 +152,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURNS text LANGUAGE sql COST 1
 RETURN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
         THEN slipstream.assign_own_setting($1, $2, $3)
-    WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream[.]|(?!role$|search_path$)[^.]*$)'
+    WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream(_store|_gateway)?[.]|(?!role$|search_path$)[^.]*$)'
             OR slipstream.current_setting('slipstream_gateway.is_routed', true) IS NOT NULL
         THEN slipstream.announce_assignment($1, $2) IS NOT NULL ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);

@@ -84,6 +84,9 @@ func (s *session) exchangeMD5(hash string) bool {
 	return subtle.ConstantTimeCompare(response, []byte(pgwire.FormatMD5Response(hash, salt))) == 1
 }
 
+// fallbackSaltKey applies until a relay of this release has described the database.
+var fallbackSaltKey = rand.Text()
+
 // scramVerifier is a role's stored secret (RFC 5802).
 type scramVerifier struct {
 	iterations, salt     string
@@ -96,8 +99,8 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 	if parts := scramVerifierPattern.FindStringSubmatch(s.login.verifier); parts != nil {
 		return scramVerifier{iterations: parts[1], salt: parts[2], storedKey: decodeBase64(parts[3]), serverKey: decodeBase64(parts[4])}
 	}
-	// The replicas behind a router share its token, and so show one salt, as they do for an existing role.
-	key := cmp.Or(s.server.routers.token.Load(), s.server.config.MockSaltKey)
+	// All replicas have the primary's key, and so show one salt, as they do for an existing role.
+	key := cmp.Or(s.login.policy.MockSaltKey, fallbackSaltKey)
 	salt := pgwire.ComputeHMAC([]byte(key), "slipstream mock salt "+s.login.name)[:16]
 	return scramVerifier{iterations: "4096", salt: base64.StdEncoding.EncodeToString(salt)}
 }

@@ -70,14 +70,28 @@ func (s *session) subscribeToReports() {
 	s.reports.subscription = s.server.config.StoreLog.Subscribe(s.backend.processID, s.reports.collector.Consume)
 }
 
-// bindTraceKey passes the session's key as $1 of sql. In the text, pg_stat_activity would show it.
-func (s *session) bindTraceKey(sql string) command {
-	return command{sql: sql, parameterTypes: pgwire.NoParameterTypes, arguments: s.reports.keyArguments}
+// queueWithTraceKey is queueCommand with the session's key as $1 of sql. In the text, pg_stat_activity would show it.
+func (s *session) queueWithTraceKey(sql string, mode responseMode) *request {
+	b := &s.backend
+	start := len(b.requests)
+	execution := b.queueCommand(command{sql: sql, parameterTypes: pgwire.NoParameterTypes, arguments: s.reports.keyArguments}, mode)
+	for index := start; index < len(b.requests); index++ {
+		b.requests[index].hasTraceKey = true
+	}
+	return execution
+}
+
+// eraseContext overwrites the field of an error in which log_parameter_max_length_on_error puts the parameters.
+func eraseContext(errorBody []byte) {
+	context, _ := pgwire.FindErrorField(errorBody, 'W')
+	for index := range context {
+		context[index] = ' '
+	}
 }
 
 // queueMark runs sql, which calls slipstream.end_trace once. possible and reached describe the statement that follows.
 func (s *session) queueMark(sql string, possible, reached statementEffects) {
-	s.backend.queueCommand(s.bindTraceKey(sql), responseDiscard).consume = func([]byte) {
+	s.queueWithTraceKey(sql, responseDiscard).consume = func([]byte) {
 		r := &s.reports
 		s.applyFindings()
 		r.answeredMarkCount, r.possibleEffects, r.reachedEffects = r.answeredMarkCount+1, possible, reached

@@ -220,7 +220,7 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 
 // relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
 func (s *session) relayNotice(pending *request, body []byte, size int) {
-	isForwarded := pending.mode != responseDiscard && !isTraceNotice(body) && s.checkInterruption()
+	isForwarded := pending.mode != responseDiscard && !pending.hasTraceKey && !isTraceNotice(body) && s.checkInterruption()
 	s.transferResponse(size, isForwarded)
 	current := s.block.Load()
 	mayRepeat := s.attempt.state == attemptRepeatable && current.getLease() != nil &&
@@ -233,6 +233,9 @@ func (s *session) relayNotice(pending *request, body []byte, size int) {
 // relayError sends the client the first error of its group, or a clearer one in its place.
 func (s *session) relayError(pending *request, prefix []byte, size int) {
 	body := prefix[pgwire.HeaderSize:]
+	if pending.hasTraceKey {
+		eraseContext(body)
+	}
 	code, _ := pgwire.FindErrorField(body, 'C')
 	if severity, _ := pgwire.FindErrorField(body, 'V'); string(severity) != "ERROR" {
 		s.transferResponse(size, s.termination.Load() == nil)

@@ -1,23 +1,30 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
-	"slipstream/internal/testsupport"
+	"slipstream/internal/postgres/pgtest"
 )
 
-// A wrong password of an existing role fails without a wait.
+// A login that waits for the replica to catch up requests an urgent heartbeat.
 func TestFailedLoginHidesWhetherItsRoleExists(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.becomeStale()
-	startedAt := time.Now()
-	r.expectLoginError("28P01", "user=unknown")
-	var err error
-	if elapsed := time.Since(startedAt); elapsed >= newRoleTimeout {
-		err = fmt.Errorf("an unknown role waited for %v", elapsed)
+	checkWait := func(login func()) bool {
+		pgtest.WaitUntil(t, "the replica is fresh", func() bool { return r.publisher.GetStatus().Staleness < newRoleTimeout/4 })
+		count := r.urgentRequestCount.Load()
+		login()
+		return r.urgentRequestCount.Load() > count
 	}
-	testsupport.ExpectKnownIssue(t, "A failed login can show whether its role exists", "waited", err)
+	for _, keywords := range []string{"user=unknown", "password=wrong", "password=wrong"} {
+		pgtest.WaitUntil(t, "the login with "+keywords+" waits", func() bool { return checkWait(func() { r.expectLoginError("28P01", keywords) }) })
+	}
+	if r.connect(); checkWait(func() { r.connect() }) {
+		t.Error("the second login of a client has waited")
+	}
+	r.becomeStale()
+	count := r.urgentRequestCount.Load()
+	if r.expectLoginError("28P01", "user=unknown"); r.urgentRequestCount.Load() > count {
+		t.Error("an unknown role has waited for a stale replica")
+	}
 }

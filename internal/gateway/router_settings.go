@@ -155,7 +155,7 @@ func (s *session) exportSettings(report *routerlink.Report) {
 		}
 	}
 	for index, name := range settingNames {
-		if value := s.settings.values[index]; value != defaultSettings[index] || slices.Contains(s.login.listLoginSettings(), name) {
+		if value := s.settings.values[index]; value != defaultSettings[index] || slices.Contains(s.login.listStatedSettings(), name) {
 			settings = append(settings, routerlink.Setting{Name: name, Value: value})
 		}
 	}

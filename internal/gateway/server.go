@@ -28,7 +28,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
@@ -90,8 +89,6 @@ type Config struct {
 	TLSCertFile, TLSKeyFile string
 	// HBAFile has the rules that replace those of the primary's pg_hba.conf.
 	HBAFile string
-	// MockSaltKey derives the salts of unknown roles, unless there is a router token. It is random by default.
-	MockSaltKey string
 	// MaxSnapshotAge is how long one transaction may last.
 	MaxSnapshotAge time.Duration
 	MaxConnections int
@@ -116,6 +113,8 @@ type Config struct {
 
 // Server is a listening gateway.
 type Server struct {
+	provenLogins provenLogins
+
 	config   Config
 	listener net.Listener
 	// certificate is nil without TLS, and hostRules without Config.HBAFile.
@@ -154,7 +153,6 @@ func Listen(config Config) (*Server, error) {
 		return nil, fmt.Errorf("gateway: the maximum snapshot age (%s) and connection count (%d) must not be negative",
 			config.MaxSnapshotAge, config.MaxConnections)
 	}
-	config.MockSaltKey = cmp.Or(config.MockSaltKey, rand.Text())
 	config.MaxSnapshotAge = cmp.Or(config.MaxSnapshotAge, DefaultMaxSnapshotAge)
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())

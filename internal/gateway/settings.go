@@ -112,9 +112,11 @@ func applySetting(requirement *snapshot.FreshnessRequirement, name, value string
 	return nil
 }
 
-// checkSettingName refuses a lower-case name that has the gateway's prefix but is not one of its settings.
+// checkSettingName refuses a lower-case name that has the gateway's prefix but is not one of its settings, and those
+// through which the gateway instructs the store's functions.
 func checkSettingName(name string) *pgwire.Error {
-	if !strings.HasPrefix(name, settingPrefix) || slices.Contains(settingNames[:], name) {
+	isInternal := strings.HasPrefix(name, "slipstream_store.") || strings.HasPrefix(name, "slipstream_gateway.")
+	if !isInternal && !strings.HasPrefix(name, settingPrefix) || slices.Contains(settingNames[:], name) {
 		return nil
 	}
 	return &pgwire.Error{Code: pgerrcode.UndefinedObject, Message: fmt.Sprintf("unrecognized configuration parameter %.128q", name),

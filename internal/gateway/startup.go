@@ -54,20 +54,10 @@ func (s *session) authenticate(ctx context.Context) bool {
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
 		s.abort(pgwire.NewError(pgerrcode.InvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
-	return s.fatalError == nil && !s.finishRouterAuthentication()
-}
-
-// newRoleTimeout bounds the wait for a role that the primary may have just created.
-const newRoleTimeout = time.Second
-
-// lookUpRole fills s.login. It takes a role for missing only once the store has every commit that precedes the login.
-func (s *session) lookUpRole(ctx context.Context, name string) error {
-	if err := s.server.catalog.readLogin(name, &s.login); err != nil || s.login.roleOID != 0 {
-		return err
+	if s.fatalError == nil {
+		s.server.provenLogins.add(provenLogin{s.login.peer.Address.String(), name})
 	}
-	_ = s.server.config.Publisher.WaitForRequirement(ctx, snapshot.FreshnessRequirement{MaxStaleness: 0, WaitTimeout: newRoleTimeout})
-	s.login.policy, s.login.rejectedSettings = loginPolicy{}, nil
-	return s.server.catalog.readLogin(name, &s.login)
+	return s.fatalError == nil && !s.finishRouterAuthentication()
 }
 
 // isAbsentOrFalse reads a boolean as PostgreSQL does, which accepts any unique prefix.

@@ -184,7 +184,7 @@ func Run(ctx context.Context, config Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector{n})
 	if n.gateway, err = gateway.Listen(gateway.Config{
-		StoreLog: n.server.Log(), MockSaltKey: loadMockSaltKey(n.directory),
+		StoreLog:      n.server.Log(),
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: config.MaxConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},

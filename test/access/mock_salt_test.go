@@ -37,7 +37,7 @@ func readSalt(t *testing.T, node *cluster.Node, role string) string {
 
 func TestSaltOfAnUnknownRoleIsStable(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]clustertest.Options{"direct": {}, "routed": {ReplicaCount: 2, RouterCount: 1}} {
+	for name, options := range map[string]clustertest.Options{"direct": {ReplicaCount: 2}, "routed": {ReplicaCount: 2, RouterCount: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, options)

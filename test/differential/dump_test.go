@@ -129,6 +129,15 @@ func TestSchemaDumpEqualsTheStandbysOrIsRefused(t *testing.T) {
 		}
 		e.execSince(14, step.undo)
 	}
+	e.execSince(14, "CREATE SCHEMA vacant")
+	e.waitForServers()
+	expectEqual("--schema=vacant")
+	e.execSince(14, "COMMENT ON SCHEMA vacant IS 'It has no object'")
+	e.waitForServers()
+	expectRefusal("comment on schema", "--schema=vacant")
+	expectRefusal("comment on schema", "--schema=vacant", "--schema=sales", "--exclude-table=sales.*")
+	expectEqual("--data-only")
+	e.execSince(14, "DROP SCHEMA vacant")
 	e.execSince(14, fmt.Sprintf(`ALTER DATABASE %[1]s SET search_path = public, "it's"; ALTER ROLE role_1 IN DATABASE %[1]s SET work_mem = '5MB';
 		COMMENT ON DATABASE %[1]s IS 'Sales'; ALTER DATABASE %[1]s CONNECTION LIMIT 90;
 		REVOKE CONNECT ON DATABASE %[1]s FROM PUBLIC; GRANT CONNECT, CREATE ON DATABASE %[1]s TO role_1, role_2;

@@ -28,15 +28,13 @@ No text broke or forged a record of another session, and no tree reached `postgr
   of `initdb`. Refusing every handler with dynamic SQL while one is missing would hit each replica that has fewer locales than its primary.
   A physical standby on that machine also raises an error that the handler catches, and the test compares with such a server. The answers
   differ only if the handler tells the two SQLSTATEs apart, or if the expression names the collation without using it.
-- *A failed login shows whether its role exists.* SCRAM sends the salt before the password is known to be wrong, and libpq rejects a second
-  exchange, so a role that has just been created needs the wait before the challenge. Waiting at every login, or at the first one of each address and role, would
-  add up to 1 s while the primary is down. A wait after a wrong password would not match the one before the challenge.
-  The key of an unknown role's salt is now the router token, or else one in the data directory (`TestSaltOfAnUnknownRoleIsStable`). The salt allows offline
-  guesses of the token, which should be random. Replicas without one share no secret but the password verifiers, which are too weak for that.
 
 **A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
 Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one
-without it fails the statement with `0A000`. The key is a parameter, so `pg_stat_activity` does not show it. An error in one of the gateway's
-own statements is relayed, so a client that sets `log_parameter_max_length_on_error` and cancels one may see it. That was not tried.
+without it fails the statement with `0A000`. The key is a parameter, so `pg_stat_activity` does not show it. The context of an error showed it
+under `log_parameter_max_length_on_error`, and a notice did under `log_statement`. Both are now dropped for the statements that have it (`TestClientCannotReadItsTraceKey`).
+
+**A client could assign the gateway's instructions to the store,** such as `slipstream_store.shows_catalogs`. Those two prefixes now count as misspelled settings, whose checks
+already cover every way to assign one (`TestClientCannotAssignAnInternalSetting`). A client that sends the first query of `pg_dump` is still taken for it.
 
 **Tests.** `traced_commands_test.go` and `TestHandlerCannotHideADeniedCommand`.

@@ -49,3 +49,8 @@ A comparison with standbys of 15 and 18 over about 80 schemas and options found 
 
 A schema dump that used to succeed with omissions now fails. Reading `pg_db_role_setting`, four columns of `pg_authid`, and `pg_trigger` while the primary has a trigger gives `55000`.
 The guard of `pg_trigger` is moved on and off the catalog, and does not test a condition: a cached plan would keep the condition's old result.
+
+## A dump that selects no object
+
+It sends no query that a dump of data lacks, so it was not checked, and could lack a schema's comment or default privileges. If a dump of a whole schema has to fail, the list of types now has an enum in each schema.
+`pg_dump` queries its labels only for a definition, which causes the refusal. Supplying the comment instead would have left the other omissions. The cost is that every dump asks the primary, which one of data does not need to answer.

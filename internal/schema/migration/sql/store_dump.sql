@@ -85,21 +85,37 @@ CREATE OR REPLACE FUNCTION slipstream.list_dumped_initial_privileges() RETURNS S
     TABLE member UNION ALL SELECT * FROM pg_init_privs WHERE objsubid <> 0 OR (objoid, classoid) NOT IN (SELECT objid, classid FROM member)
 $$;
 
--- Fails unless a dump of the definitions of the relations equals the primary's. 0 stands for the objects that belong to none.
-CREATE OR REPLACE FUNCTION slipstream.check_schema_dump(relations oid[]) RETURNS void
+-- What a dump of the definitions of the relations would lack, or NULL. 0 stands for the objects that belong to none.
+CREATE OR REPLACE FUNCTION slipstream.find_dump_difference(relations oid[]) RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET quote_all_identifiers = off AS $$
-DECLARE
-    difference text;
 BEGIN
-    SELECT part INTO difference FROM (
+    RETURN (SELECT coalesce(part, 'an object') FROM (
         -- The gateway does not learn which sequences are dumped.
         SELECT CASE coalesce(definition ->> 'kind', '') WHEN '' THEN "table" WHEN 'c' THEN 0 WHEN 'S' THEN NULL ELSE store_oid END, part
         FROM jsonb_to_recordset(slipstream.get_primary_dump_field('omissions')) o("table" oid, part text)
         LEFT JOIN slipstream.object r ON class = 'relation' AND r.oid = "table"
         WHERE r.oid IS NOT NULL OR "table" = 0
         UNION ALL SELECT * FROM slipstream.list_dump_differences()) d(table_oid, part)
-    WHERE table_oid IS NULL OR table_oid = ANY (relations) LIMIT 1;
-    IF FOUND THEN
+    WHERE table_oid IS NULL OR table_oid = ANY (relations) LIMIT 1);
+END $$;
+
+-- An enum in each schema, if a dump of a whole schema has to fail. pg_dump queries its labels unless it dumps only data or named tables,
+-- and the gateway then refuses the dump. One that selects no other object would send no query that tells it from a dump of data.
+CREATE OR REPLACE FUNCTION slipstream.list_probe_types() RETURNS SETOF pg_type
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT probe.* FROM pg_namespace n, pg_type template, jsonb_populate_record(template, jsonb_build_object(
+        'oid', n.oid, 'typname', 'slipstream_probe', 'typnamespace', n.oid, 'typowner', nspowner, 'typtype', 'e', 'typarray', 0)) probe
+    WHERE template.oid = 'oid'::regtype AND nspname !~ '^(pg_|(information_schema|slipstream)$)'
+        AND (slipstream.get_primary_dump_field('database') IS NULL OR slipstream.find_dump_difference('{0}') IS NOT NULL)
+$$;
+
+-- Fails unless find_dump_difference finds nothing.
+CREATE OR REPLACE FUNCTION slipstream.check_schema_dump(relations oid[]) RETURNS void
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    difference text := slipstream.find_dump_difference(relations);
+BEGIN
+    IF difference IS NOT NULL THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
             format('a schema dump of a replica would lack %s; dump the schema on the primary, or pass --data-only', difference), false);
     END IF;

@@ -19,7 +19,7 @@ BEGIN
             UNION ALL SELECT 'pg_database_owner'::regrole::oid FROM slipstream.object WHERE class = 'database' AND (definition ->> 'owner')::oid = m.oid) granted(oid))
         SELECT jsonb_build_object('hostRules', CASE WHEN role_oid IS DISTINCT FROM to_regrole('slipstream_reader') THEN d.definition -> 'hostRules' END,
             'connectionLimit', nullif(d.definition -> 'connectionLimit', '-1'), 'isSuperuser', (SELECT definition -> 'superuser' FROM login_role),
-            'refusesConnections', d.definition -> 'refusesConnections',
+            'refusesConnections', d.definition -> 'refusesConnections', 'mockSaltKey', d.definition -> 'mockSaltKey',
             'hasLoginTriggers', to_regproc('slipstream.fire_login_triggers') IS NOT NULL, 'warnings', ARRAY(SELECT slipstream.list_collation_mismatches()),
             'groups', ARRAY(SELECT coalesce(o.definition ->> 'name', m.oid::regrole::text)
                 FROM membership m LEFT JOIN slipstream.object o ON o.class = 'role' AND o.oid = m.oid WHERE o.definition ? 'name' OR m.oid < 16384))

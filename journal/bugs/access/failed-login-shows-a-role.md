@@ -1,0 +1,17 @@
+# A failed login showed whether its role exists
+
+Only an unknown role waited for the replica to catch up, and its SCRAM salt differed between replicas without a router token.
+
+| Option for the wait | Verdict |
+|---|---|
+| None | A role could not log in directly after `CREATE ROLE`. |
+| After a wrong password | SCRAM sends the salt first, and libpq rejects a second exchange. |
+| At every login | A client that connects for each request would pay the replica's lag each time, and 1 s while the primary is down. |
+| At every login but those of an address and role that have succeeded, and at none on a replica that is over 1 s behind | Chosen. The wait never depends on the catalog. |
+
+Clients behind one address can still learn which roles have logged in from it.
+
+**The salt's key** is a random comment on a function of the primary, which the database's description carries. Set-up may add no table, and whoever can read the comment can read `pg_roles`.
+That replaced a file in each data directory, and the router token, which the salt had exposed to offline guesses.
+
+**Tests.** `TestFailedLoginHidesWhetherItsRoleExists`, and `TestSaltOfAnUnknownRoleIsStable` with two replicas and no router.
