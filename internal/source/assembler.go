@@ -45,11 +45,11 @@ type transaction struct {
 	// voidEnd is the index below which rollbacks have voided every emitted change.
 	voidEnd uint64
 	// sealed is emitted when open is closed.
-	sealed, open batch
-	runs         runStack
-	hasHeartbeat bool
-	needsCheck   bool
-	nonce        change.Nonce
+	sealed, open               batch
+	runs                       runStack
+	hasHeartbeat               bool
+	needsCheck, hasRoleCapture bool
+	nonce                      change.Nonce
 	// wasChecked is set if the open batch has existed since the latest check.
 	wasChecked bool
 }
@@ -76,7 +76,7 @@ type Assembler struct {
 	completePayload func([]byte) ([]byte, error)
 	// checker is nil or Config.CommitChecker, and checkCommit calls it.
 	checker     CommitChecker
-	checkCommit func(xid uint32) ([]byte, error)
+	checkCommit func(xid uint32, isRoleCapture bool) ([]byte, error)
 	// recent caches the latest lookup in transactions.
 	recent *transaction
 	pool   []*transaction
@@ -111,6 +111,7 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 	}
 	t := a.openTransaction(top)
 	t.needsCheck = t.needsCheck || c.Op != change.OpSchema || a.checker != nil && a.checker.IsCheckedPayload(c.Payload)
+	t.hasRoleCapture = t.hasRoleCapture || c.Op == change.OpSchema && a.checker != nil && a.checker.IsRoleCapture(c.Payload)
 	xidOffset := sub - top
 	beginsSubtransaction := xidOffset > t.runs.last.xidOffset
 	if xidOffset != t.runs.last.xidOffset {
@@ -226,11 +227,11 @@ func (a *Assembler) Commit(top uint32, position change.Position, commitTime chan
 		return nil
 	}
 	defer a.closeTransaction(t)
-	if a.checker != nil && t.needsCheck && t.hasChanges() && a.checker.NeedsCheck(top) {
+	if isRoleCapture := t.hasRoleCapture && !t.needsCheck; isRoleCapture || a.checker != nil && t.needsCheck && t.hasChanges() && a.checker.NeedsCheck(top) {
 		if err := a.sink.Flush(); err != nil {
 			return err
 		}
-		if payload, err := a.checkCommit(top); err != nil {
+		if payload, err := a.checkCommit(top, isRoleCapture); err != nil {
 			return err
 		} else if payload != nil {
 			if err := a.AddChange(top, top, &change.Change{Op: change.OpSchema, Payload: payload}); err != nil {

@@ -11,6 +11,9 @@ type countingChecker struct{ checkCount int }
 
 func (*countingChecker) IsCheckedPayload(payload []byte) bool                { return string(payload) == "revoke" }
 func (*countingChecker) CheckCommit(context.Context, uint32) ([]byte, error) { return nil, nil }
+func (*countingChecker) IsRoleCapture([]byte) bool                           { return false }
+
+func (*countingChecker) CheckRoleCapture(context.Context, uint32) ([]byte, error) { return nil, nil }
 
 func (c *countingChecker) NeedsCheck(uint32) bool {
 	c.checkCount++

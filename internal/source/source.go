@@ -75,6 +75,9 @@ type CommitChecker interface {
 	NeedsCheck(xid uint32) bool
 	// CheckCommit returns the payload of a schema change to add to the transaction, or nil. It can block until ctx ends.
 	CheckCommit(ctx context.Context, xid uint32) ([]byte, error)
+	// IsRoleCapture reports whether CheckRoleCapture replaces those checks for a transaction that has only that schema change.
+	IsRoleCapture(payload []byte) bool
+	CheckRoleCapture(ctx context.Context, xid uint32) ([]byte, error)
 }
 
 // Config configures a Source.
@@ -103,7 +106,12 @@ type Config struct {
 // NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload and CommitChecker with ctx.
 func (c Config) NewAssembler(ctx context.Context, sink Sink) *Assembler {
 	a := NewAssembler(sink)
-	a.checker, a.checkCommit = c.CommitChecker, func(xid uint32) ([]byte, error) { return c.CommitChecker.CheckCommit(ctx, xid) }
+	a.checker, a.checkCommit = c.CommitChecker, func(xid uint32, isRoleCapture bool) ([]byte, error) {
+		if isRoleCapture {
+			return c.CommitChecker.CheckRoleCapture(ctx, xid)
+		}
+		return c.CommitChecker.CheckCommit(ctx, xid)
+	}
 	if c.CompletePayload != nil {
 		a.completePayload = func(payload []byte) ([]byte, error) { return c.CompletePayload(ctx, payload) }
 	}

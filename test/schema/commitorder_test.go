@@ -2,7 +2,6 @@ package schema
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
-	"slipstream/internal/testsupport"
 )
 
 const (
@@ -117,7 +115,7 @@ func TestReplicaPublishesDuringDDLThatOutpacesTheAudits(t *testing.T) {
 	}
 }
 
-func TestMembershipPrecedesTheAuditOfItsTransaction(t *testing.T) {
+func TestMembershipAwaitsTheAuditOfItsTransaction(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + `
 		REVOKE payroll FROM alice; CREATE ROLE accounting; ALTER TABLE salary OWNER TO accounting`})
@@ -129,14 +127,22 @@ func TestMembershipPrecedesTheAuditOfItsTransaction(t *testing.T) {
 	// Audits do not end while the revocation is in effect.
 	c.ExecPrimary(t, before+`WHILE (SELECT relacl IS NULL FROM pg_class WHERE relname = 'salary') LOOP PERFORM pg_sleep(0.05); END LOOP;`+auditSQL+after)
 	c.WaitUntilCaughtUp(t)
+	markCount := c.GetRelayStatus(t, 0).UndescribedCommits
 	c.ExecPrimary(t, "UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'; GRANT payroll TO alice")
-	var checkErr error
-	for deadline := time.Now().Add(30 * time.Second); checkErr == nil && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "1" {
-			checkErr = errors.New("alice has read a table that she could never read on the primary")
-		}
+	const isMemberSQL = "SELECT pg_has_role('alice', 'payroll', 'USAGE')"
+	store := c.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the store has the membership", func() bool { return pgtest.QueryValue[bool](t, store, isMemberSQL) })
+	if c.GetRelayStatus(t, 0).UndescribedCommits == markCount {
+		t.Error("the capture of the membership has no mark")
 	}
-	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "alice has read", checkErr)
+	if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "1" {
+		t.Error("alice has read a table that she could never read on the primary")
+	}
+	c.ExecPrimary(t, "GRANT SELECT ON salary TO payroll; COMMIT; SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	c.WaitUntilCaughtUp(t)
+	if count := queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries); count != "1" {
+		t.Errorf("alice has read %s after the grant, expected 1", count)
+	}
 }
 
 func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {

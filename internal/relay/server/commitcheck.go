@@ -31,6 +31,8 @@ const (
 //  1. A commit is logged only after a probe of the roles and the catalogs whose snapshot sees it. One probe covers all commits that it sees.
 //  2. If a probe differs from the previous one, or has failed, the first commit that it covers is marked as uncaptured, as the WAL source
 //     would mark it. So is the first one after each capture, which can be older than the probe.
+//  3. A capture of the roles is marked too, unless the catalogs are still those that replicas have audited. It can include a membership
+//     whose transaction has also revoked a privilege.
 //
 // Replicas publish nothing from a mark to its capture. The methods other than those of the interface accept a nil receiver.
 type commitChecker struct {
@@ -107,6 +109,20 @@ func (c *commitChecker) IsCheckedPayload(payload []byte) bool {
 	return description.IsFromCommand(payload)
 }
 
+// IsRoleCapture implements source.CommitChecker.
+func (c *commitChecker) IsRoleCapture(payload []byte) bool {
+	return description.DescribesRoles(payload)
+}
+
+// CheckRoleCapture implements source.CommitChecker. It keeps the latest probe, whose roles can be older than the capture.
+func (c *commitChecker) CheckRoleCapture(ctx context.Context, xid uint32) ([]byte, error) {
+	version := c.probeCatalogs(ctx)
+	if ctx.Err() != nil || version != "" && version == c.catalogVersion && (!c.needsMark || !c.hasCatalogChange) {
+		return nil, ctx.Err()
+	}
+	return c.markCommit(xid, description.UncapturedWrites{{Catalog: "pg_class"}: xid}), nil
+}
+
 // NeedsCheck implements source.CommitChecker.
 func (c *commitChecker) NeedsCheck(xid uint32) bool { return c.needsMark || !c.isCovered(xid) }
 
@@ -131,11 +147,25 @@ func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, er
 		writes[description.CatalogWrite{Catalog: "pg_class"}] = xid
 		c.pauser.observeMark(ctx, xid)
 	}
+	return c.markCommit(xid, writes), nil
+}
+
+// markCommit requests the captures that end the mark, and returns its payload.
+func (c *commitChecker) markCommit(xid uint32, writes description.UncapturedWrites) []byte {
 	scopes, payload := writes.EncodeCommit(xid)
 	for _, scope := range scopes {
 		c.poller.addCommit(scope, xid)
 	}
-	return payload, nil
+	return payload
+}
+
+// probeCatalogs returns "" after a failure, which the heartbeats report.
+func (c *commitChecker) probeCatalogs(ctx context.Context) (version string) {
+	_ = c.poller.secretsSession.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		version, err = capture.ProbeCatalogs(ctx, conn)
+		return err
+	})
+	return version
 }
 
 // probePrimary waits until the transaction xid, unless it is 0, is visible. It fails only if ctx ends. It takes any other
@@ -144,11 +174,7 @@ func (c *commitChecker) probePrimary(ctx context.Context, xid uint32) error {
 	roles, startTime, err := c.waitForSnapshot(ctx, xid)
 	var catalogVersion string
 	if err == nil {
-		// The heartbeats report this error.
-		_ = c.poller.secretsSession.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
-			catalogVersion, err = capture.ProbeCatalogs(ctx, conn)
-			return err
-		})
+		catalogVersion = c.probeCatalogs(ctx)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

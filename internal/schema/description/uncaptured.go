@@ -104,9 +104,12 @@ func (w UncapturedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enco
 
 // IsFromCommand reports whether a payload describes catalog rows that its transaction has written, unlike a relay's captures and audits.
 func IsFromCommand(payload []byte) bool {
-	return !hasEntry(payload, "class", ClassDatabase) &&
+	return !DescribesRoles(payload) &&
 		(hasEntry(payload, "mode", ModeSet) || hasEntry(payload, "mode", ModePatch) || hasEntry(payload, "mode", ModeDrop))
 }
+
+// DescribesRoles reports whether a payload is a capture of capture.ScopeAccess.
+func DescribesRoles(payload []byte) bool { return hasEntry(payload, "class", ClassDatabase) }
 
 // DescribesExtension reports whether a payload has an entry of ClassExtension.
 func DescribesExtension(payload []byte) bool { return hasEntry(payload, "class", ClassExtension) }

@@ -72,6 +72,6 @@ An independent tester (a model) found two ordinary loops that the delay did not 
 
 - A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. Finding it would need an audit after each `TRUNCATE`. `TestTruncateHidesAnUndoneWriteToItsTable` is its expected failure.
 - A direct write to `pg_attribute` or `pg_index` alone is still found through its invalidation. A probe in the microseconds before that message finds it one check later. Reading `pg_locks` in each check would close this, but stalls the lock manager beside a large dump.
-- A capture of roles is not checked, so a new membership can precede the audit of a direct write in the same transaction (`TestMembershipPrecedesTheAuditOfItsTransaction`).
+- A capture of roles was not checked, so a new membership could precede the audit of a direct write in the same transaction. It now gets a probe of the catalogs alone (`TestMembershipAwaitsTheAuditOfItsTransaction`). A full check would mark it for its own roles, without end.
   Marking such a capture would need a probe and a state of its own, and would leave the converse: an audit that precedes the capture of a revoked membership (by reading).
 - Replicas are stale while a commit awaits a synchronous standby. `TestCommitThatAwaitsAStandbyIsPublishedOnceItIsVisible` replaces the test that expected the opposite.
