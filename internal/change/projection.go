@@ -1,17 +1,24 @@
 package change
 
-// Projection removes stored generated columns from rows. A store computes those, but from PostgreSQL 18 on,
-// pgoutput has to send them for a table with REPLICA IDENTITY FULL, and does not say which columns they are.
+// Projection removes stored generated columns from rows. A store computes those, and compares them with the primary's.
+// Sources send them for the tables of capture.GeneratedPublicationName, and do not say which columns they are.
 // The rows of a load have that layout too, but must not be projected, because their values can be older than the expressions.
 type Projection struct {
 	// From is the layout with those columns, and To the one without.
 	From, To Layout
 	// IsGenerated has an element for each column of From.
 	IsGenerated []bool
+	// GeneratedNames are those of the generated columns, in their order.
+	GeneratedNames []string
 }
 
 // Apply returns row itself unless it is a well-formed row of p.From. p can be nil.
-func (p *Projection) Apply(row *Change) *Change {
+func (p *Projection) Apply(row *Change) *Change { return p.selectColumns(row, false) }
+
+// SelectGenerated is Apply for the columns that Apply removes.
+func (p *Projection) SelectGenerated(row *Change) *Change { return p.selectColumns(row, true) }
+
+func (p *Projection) selectColumns(row *Change, isGenerated bool) *Change {
 	if p == nil || row.Layout != p.From {
 		return row
 	}
@@ -27,7 +34,7 @@ func (p *Projection) Apply(row *Change) *Change {
 		}
 		*tuple = make(Tuple, 0, len(*tuple))
 		for index, value := range values {
-			if !p.IsGenerated[index] {
+			if p.IsGenerated[index] == isGenerated {
 				*tuple = append(*tuple, value...)
 			}
 		}

@@ -60,10 +60,10 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, rewriteFixture)
 	const addColumnSQL, dropDefaultSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5;", "ALTER TABLE t ALTER a DROP DEFAULT;"
-	checkConversion := func(setupSQL string) error {
+	checkConversion := func(setupSQL string, copiedAfterVacuum ...string) error {
 		p.checkCopiedTables(setupSQL)
 		p.exec("VACUUM FULL t")
-		p.checkCopiedTables("ALTER TABLE t ALTER a SET STATISTICS 5")
+		p.checkCopiedTables("ALTER TABLE t ALTER a SET STATISTICS 5", copiedAfterVacuum...)
 		p.checkCopiedTables(setupSQL)
 		p.execWithoutTriggers(conversionSQL + "; ALTER TABLE t ALTER a SET STATISTICS 5")
 		if p.run("SELECT"); len(p.copyTables()) == 0 {
@@ -72,10 +72,10 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 		return nil
 	}
 	p.must(checkConversion(addColumnSQL))
-	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
+	p.must(checkConversion(addColumnSQL+dropDefaultSQL, "t"))
 	checkConversionBeforeVacuum := func(earlierSQL string) error {
 		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
-		p.checkCopiedTables("VACUUM FULL t")
+		p.checkCopiedTables("VACUUM FULL t", "t")
 		p.checkCopiedTables("VACUUM FULL t")
 		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
 		p.exec("SET LOCAL slipstream.is_scan = on;" + earlierSQL + conversionSQL) // Unlike execWithoutTriggers, the setting uses no command ID.

@@ -2,13 +2,11 @@ package schema
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
-	"slipstream/internal/testsupport"
 )
 
 func TestProbeChangesWithEachCatalogWrite(t *testing.T) {
@@ -79,7 +77,7 @@ func TestAuditFindsConversionOfAColumnWithAMissingValue(t *testing.T) {
 }
 
 // The catalogs then equal those after CLUSTER alone (journal/bugs/capture/conversion-evidence.md).
-func TestClusterAndAnUnchangedColumnRowHideAConversion(t *testing.T) {
+func TestAuditFindsAConversionBeforeClusterAndAnUnchangedColumnRow(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	// Some servers record each change of a column's type in its options, which would reveal the conversion.
@@ -89,11 +87,9 @@ func TestClusterAndAnUnchangedColumnRowHideAConversion(t *testing.T) {
 	p.execWithoutTriggers("COMMIT; CLUSTER t USING t_pkey; ALTER TABLE t ALTER a SET STORAGE PLAIN; COMMIT")
 	p.run("SELECT")
 	p.copyTables()
-	var err error
 	if value := pgtest.QueryValue[int](t, p.reader, "SELECT a FROM t"); value != 10 {
-		err = fmt.Errorf("the store has %d, expected 10", value)
+		t.Errorf("the store has %d, expected 10", value)
 	}
-	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "has 5,", err)
 }
 
 func TestPauseDelaysOnlyTheFirstCommandOfATransaction(t *testing.T) {

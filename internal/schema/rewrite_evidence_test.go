@@ -1,16 +1,13 @@
 package schema
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"slipstream/internal/testsupport"
 )
 
 const addMissingValueSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT; GRANT UPDATE (a) ON t TO PUBLIC"
 
-func TestCommandTellsAConversionOfAMissingValueFromCluster(t *testing.T) {
+func TestCommandFindsAConversionOfAMissingValue(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, rewriteFixture+"; CREATE ROLE other")
 	checkConversion := func(sql string) {
@@ -22,11 +19,6 @@ func TestCommandTellsAConversionOfAMissingValueFromCluster(t *testing.T) {
 		checkConversion(sql)
 		p.checkCopiedTables(addMissingValueSQL)
 		p.checkCopiedTables("SET LOCAL slipstream.is_scan = on;"+conversionSQL+"; SET LOCAL slipstream.is_scan = off;"+sql, "t")
-		p.checkCopiedTables(addMissingValueSQL)
-		p.exec("VACUUM FULL t")
-		p.checkCopiedTables(sql)
-		p.checkCopiedTables(addMissingValueSQL)
-		p.checkCopiedTables("CLUSTER t USING t_pkey;" + sql)
 	}
 	checkConversion("ALTER TABLE t OWNER TO other")
 }
@@ -44,14 +36,11 @@ func TestAuditDuringOpenCommandTellsAConversionFromVacuumFull(t *testing.T) {
 	}
 	for _, endSQL := range []string{"COMMIT", "ROLLBACK"} {
 		p.checkCopiedTables(addMissingValueSQL)
-		p.exec("VACUUM FULL t")
-		checkOpenCommand(endSQL)
-		p.checkCopiedTables(addMissingValueSQL)
 		p.execWithoutTriggers(conversionSQL)
 		checkOpenCommand(endSQL, "t")
 	}
-	p.checkCopiedTables(addMissingValueSQL)
 	p.checkCopiedTables("ALTER TABLE t ADD note text")
+	p.checkCopiedTables(addMissingValueSQL)
 	p.exec("VACUUM FULL t")
 	checkOpenCommand("COMMIT")
 }
@@ -72,7 +61,7 @@ func (p *pair) downgradeColumnStorage() {
 	p.must(err)
 }
 
-func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopy(t *testing.T) {
+func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopyOnTheWALSource(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE TABLE parent (id int PRIMARY KEY, a int) PARTITION BY LIST (id); CREATE ROLE other;
 		CREATE SCHEMA archive; CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)`)
@@ -96,7 +85,9 @@ func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopy(t *testing.T) {
 			p.checkCopiedTables("SELECT -- after "+strings.Join(commands, "; "), expected...)
 		}
 		convert := func() { p.execWithoutTriggers("ALTER TABLE parent ALTER a TYPE int USING a + 1") }
+		p.exec("SELECT pg_create_physical_replication_slot('slipstream_wal')")
 		checkCommands(func() { p.exec("VACUUM FULL parent") })
+		p.exec("SELECT pg_drop_replication_slot('slipstream_wal')")
 		checkCommands(convert, "t")
 		checkCommands(func() { convert(); p.exec("VACUUM FULL parent") }, "t")
 		checkCommands(func() { p.exec("VACUUM FULL parent"); convert() }, "t")
@@ -112,21 +103,4 @@ func TestAuditFindsAConversionAfterVacuumFullAndAGrantOfItsTransaction(t *testin
 	p.exec("BEGIN; GRANT SELECT ON t TO PUBLIC")
 	p.execWithoutTriggers(conversionSQL)
 	p.checkCopiedTables("COMMIT", "t")
-}
-
-func TestKnownIssueAuditDuringOpenDetachAfterVacuumFullCausesCopy(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, `CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF parent DEFAULT; INSERT INTO t VALUES (1)`)
-	p.checkCopiedTables("ALTER TABLE parent ADD a int DEFAULT 5; ALTER TABLE parent ALTER a DROP DEFAULT")
-	p.exec("VACUUM FULL t")
-	migration := *p
-	migration.primary = p.primaryServer.Open(t)
-	migration.exec("BEGIN; ALTER TABLE parent DETACH PARTITION t")
-	p.exec("SELECT slipstream.audit_catalogs()")
-	migration.exec("COMMIT")
-	var err error
-	if p.run("SELECT"); len(p.copyTables()) > 0 {
-		err = errors.New("the unchanged table t was copied")
-	}
-	testsupport.ExpectKnownIssue(t, "Copies that wait or repeat", "unchanged table t was copied", err)
 }

@@ -39,6 +39,8 @@ type Shadow struct {
 	TemplateOID uint32
 	// IsOwnTemplate is set if that is the table which the shadow table stands for.
 	IsOwnTemplate bool
+	// Projection is nil unless the shadow table has a stored generated column.
+	Projection *change.Projection
 }
 
 // CreateShadow creates an empty shadow table in the transaction of store, and leaves transaction-local settings behind. The index of its key is
@@ -88,6 +90,15 @@ func (b *shadowBuilder) predictColumns(ctx context.Context) (err error) {
 		b.predicted.adoptLoadColumns(b.request.Preview.findDraft(oid).loadColumns)
 	}
 	b.shadow.Columns, b.shadow.KeyColumns, b.shadow.Layout = describeRows(b.predicted.columns, b.predicted.key)
+	var names []string
+	var typeOIDs []uint32
+	var isGenerated []bool
+	for _, column := range b.predicted.columns {
+		if !column.isDropped && column.Generated != "v" {
+			names, typeOIDs, isGenerated = append(names, column.Name), append(typeOIDs, column.Type.ID), append(isGenerated, column.Generated == "s")
+		}
+	}
+	b.shadow.Projection = tablestate.NewProjection(b.shadow.Layout, names, typeOIDs, isGenerated)
 	return nil
 }
 

@@ -29,12 +29,16 @@ type tableDefinition struct {
 	revision int64
 	columns  []column
 	key      []int // indexes into columns
+	// storeColumns include the generated ones.
+	storeColumns []column
 	// hashedColumns and digestedColumns are the indexes of those that the row index of a keyless table has. See formatIndexedDigest.
 	hashedColumns, digestedColumns []int
 	rowIndexFormat                 rowIndexFormat
 	isShadow                       bool
 	// rowCheck is nil if no row needs one.
 	rowCheck *tablestate.RowCheck
+	// modifiers are those of the columns and their parts.
+	modifiers []columnModifier
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -197,6 +201,10 @@ func (s *session) defineTables(ctx context.Context, tables []tablestate.Table, r
 	if err != nil {
 		return fmt.Errorf("list the store's columns: %w", err)
 	}
+	modifiers, err := s.loadModifiers(ctx, columns)
+	if err != nil {
+		return fmt.Errorf("list the type modifiers of the store's columns: %w", err)
+	}
 	for _, table := range tables {
 		definition, err := newTableDefinition(table, columns[table.StoreOID])
 		if err == nil && rowIndex != noRowIndex {
@@ -205,6 +213,7 @@ func (s *session) defineTables(ctx context.Context, tables []tablestate.Table, r
 		if err != nil {
 			return err
 		}
+		definition.modifiers = definition.selectModifiers(modifiers[table.StoreOID])
 		defined := definition.newTable(table.ID)
 		if len(columns[table.StoreOID]) > len(table.Columns) {
 			if defined.Projection, err = tablestate.LoadProjection(ctx, s.conn, table); err != nil {
@@ -247,7 +256,7 @@ func (s *session) loadColumns(ctx context.Context, tables []tablestate.Table) (m
 func newTableDefinition(table tablestate.Table, available []column) (*tableDefinition, error) {
 	definition := &tableDefinition{id: table.ID,
 		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision + table.Generation,
-		statements: map[statementKey]*rowStatement{},
+		storeColumns: available, statements: map[statementKey]*rowStatement{},
 	}
 	for _, name := range table.Columns {
 		index := slices.IndexFunc(available, func(candidate column) bool { return candidate.Name == name })

@@ -16,6 +16,8 @@ type unverifiedRows struct {
 	definition *tableDefinition
 	// inputs are the values of tablestate.RowCheck.FormatInputs, once the pipeline has run.
 	inputs []string
+	// needsConfirmation is set by addRowCheck, and differs by the statements of addComparedWrite.
+	needsConfirmation, differs bool
 }
 
 // addRowCheck appends the operation's unverifiedRows to pending, if it has any. It precedes the operation's own statements.
@@ -24,7 +26,7 @@ func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Opera
 	if definition.rowCheck == nil || operation.Kind == rowset.Delete {
 		return pending
 	}
-	rows := &unverifiedRows{definition: definition}
+	rows := &unverifiedRows{definition: definition, needsConfirmation: true}
 	if definition.assignsComparedInput(operation) {
 		s.addArrayStatement(operation, listComparedInputs, nil).onRow = func(values [][]byte) { rows.inputs = append(rows.inputs, string(values[0])) }
 	} else if !definition.rowCheck.ComparesPostGIS {
@@ -52,8 +54,13 @@ func (s *session) verifyRows(ctx context.Context, pending []*unverifiedRows) err
 		return err
 	}
 	for _, rows := range pending {
-		err := s.store.config.Schema.RowComparer.CompareRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
-		if id := rows.definition.id; pgclient.IsDefinitionFailure(err) {
+		var err error
+		if rows.differs {
+			err = errOtherGeneratedValue
+		} else if rows.needsConfirmation {
+			err = s.store.config.Schema.RowComparer.CompareRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
+		}
+		if id := rows.definition.id; rows.differs || pgclient.IsDefinitionFailure(err) {
 			return &rowset.TableError{Table: id, Err: fmt.Errorf("%w: %w", change.UnverifiedRowError{Table: id}, err)}
 		} else if err != nil {
 			return err

@@ -112,6 +112,9 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	if len(operations) == 0 {
 		return nil
 	}
+	if err := checkModifiers(operations); err != nil {
+		return err
+	}
 	s.prefaultWALBuffers(operations)
 	defer s.store.prefetcher.startJob(s.ID(), operations)()
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
@@ -131,6 +134,8 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 		unverified = s.addRowCheck(unverified, operation)
 		s.addWithCompression(operation, func() {
 			switch {
+			case hasGeneratedValues(operation):
+				unverified = append(unverified, s.addComparedWrite(operation))
 			case operation.Kind == rowset.Insert:
 				s.addInsert(operation)
 			case operation.Kind == rowset.Update && s.canScanKeys(operation):
@@ -199,7 +204,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 	}
 	defer clear(values)
 	*pooled = values
-	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates {
+	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated {
 		rowCount = anyRowCount
 	}
 	prepared := definition.findStatement(statementKey{

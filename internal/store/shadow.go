@@ -52,7 +52,7 @@ func (s *session) createShadow(ctx context.Context, request stream.ShadowRequest
 		return nil, err
 	}
 	definition := defined[created.ID].Definition.(*tableDefinition)
-	definition.isShadow = true
+	definition.isShadow, defined[created.ID].Projection = true, created.Projection
 	if err := s.createShadowRowIndex(ctx, created, definition, request.IsLoad); err != nil {
 		return nil, err
 	}

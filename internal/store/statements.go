@@ -39,6 +39,8 @@ const (
 	listDuplicates
 	// listComparedInputs returns tablestate.RowCheck.FormatInputs for each row.
 	listComparedInputs
+	// listOtherGenerated is the statement of buildGeneratedComparison.
+	listOtherGenerated
 )
 
 // rowStatement takes one array per column, so one plan serves any number of rows.
@@ -109,6 +111,8 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		built.sql = fmt.Sprintf("SELECT count(*) FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
 	case key.lookup == listComparedInputs:
 		d.buildInputStatement(built, key)
+	case key.lookup == listOtherGenerated:
+		d.buildGeneratedComparison(built, key)
 	case kind == rowset.Insert:
 		// The rows of a keyless table have no key columns before their columns.
 		values := d.addAllColumns(built, len(d.key))

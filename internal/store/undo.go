@@ -32,7 +32,6 @@ var undoStatement = &statement{
 }
 
 func (s *session) CommitInserts(ctx context.Context, inserts []commit.EarlyInsert) error {
-	s.beginRowWork()
 	var positions []change.Position
 	var operations []rowset.Operation
 	for _, insert := range inserts {
@@ -47,10 +46,20 @@ func (s *session) CommitInserts(ctx context.Context, inserts []commit.EarlyInser
 			operations = append(operations, insert.GetOperation())
 		}
 	}
+	if err := checkModifiers(operations); err != nil {
+		return err
+	}
+	s.beginRowWork()
 	var unverified []*unverifiedRows
 	for index := range operations {
 		unverified = s.addRowCheck(unverified, &operations[index])
-		s.addWithCompression(&operations[index], func() { s.addInsert(&operations[index]) })
+		s.addWithCompression(&operations[index], func() {
+			if hasGeneratedValues(&operations[index]) {
+				unverified = append(unverified, s.addComparedWrite(&operations[index]))
+			} else {
+				s.addInsert(&operations[index])
+			}
+		})
 	}
 	if err := s.verifyRows(ctx, unverified); err != nil {
 		return err

@@ -13,6 +13,7 @@
 - [The exceptions that the documents made](access/documented-exceptions.md)
 - [The database's owner could not dump the primary](access/dump-by-owner.md)
 - [An index on an enum value prevented seeds without a superuser](access/enum-as-user-code.md)
+- [A failed login showed whether its role exists](access/failed-login-shows-a-role.md)
 - [A fifth scan could read the primary](access/fifth-scan.md)
 - [A superuser's function with a privileged `SET` clause failed](access/function-with-superuser-setting.md)
 - [A GRANT on a built-in function forced a seed](access/grant-on-replaced-builtin.md)

@@ -51,6 +51,7 @@
 ## Definitions
 
 - [A definition's text does not fix its meaning](definitions/bindings.md)
+- [The log carries the generated values that depend on a writer's session](definitions/compared-generated-values.md)
 - [Showing constraints without enforcing them](definitions/displayed-constraints.md)
 - [What a store takes from an extension](definitions/extensions.md)
 - [Indexes on user-defined functions, and planner statistics](definitions/function-indexes.md)

@@ -33,6 +33,8 @@ type Row struct {
 	Key    change.Tuple
 	Values change.Tuple
 	Count  int
+	// Generated has the primary's values of the stored generated columns, if the source has sent them.
+	Generated change.Tuple
 }
 
 // Operation is a set of rows with distinct keys that one statement writes.
@@ -62,6 +64,8 @@ type Builder struct {
 	arena        change.Tuple // keys and tuples that are not contiguous in a change
 
 	oldValues, newValues, earlierValues, key []change.Value
+	// generated has the generated values of the change that is being added.
+	generated generatedValues
 }
 
 type tableChanges struct {
@@ -144,7 +148,10 @@ func (b *Builder) Add(added *change.Change) error {
 	if table == nil || changes.partition.isEmpty {
 		return nil
 	}
-	switch added = table.Projection.Apply(added); added.Layout {
+	if table.Projection != nil || b.generated.oldTuple != nil || b.generated.newTuple != nil {
+		added, b.generated = splitGenerated(table.Projection, added)
+	}
+	switch added.Layout {
 	case table.Layout:
 	case change.InexactLayout:
 		return &TableError{table.ID, change.InexactRowError{Table: table.ID}}
@@ -255,6 +262,7 @@ func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate b
 		row.hasUnchanged = hasUnchanged(b.newValues)
 	}
 	row.Values, row.existsAfter = tuple, true
+	row.Generated = fillGenerated(b.generated.newTuple, row.Generated)
 	return nil
 }
 
@@ -266,7 +274,7 @@ func (b *Builder) deleteRow(changes *tableChanges) error {
 	if !row.existsAfter {
 		return newRowError(changes.table, row)
 	}
-	row.Values, row.existsAfter, row.hasUnchanged = nil, false, false
+	row.Values, row.Generated, row.existsAfter, row.hasUnchanged = nil, nil, false, false
 	return nil
 }
 
@@ -284,7 +292,7 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 	if b.partition.Count != 1 {
 		return fmt.Errorf("a key change with an unchanged value in table %s reached one of %d partitions", changes.table.Name, b.partition.Count)
 	}
-	row := Row{Key: b.extractKey(changes.table, b.oldValues), Values: tuple}
+	row := Row{Key: b.extractKey(changes.table, b.oldValues), Values: tuple, Generated: b.generated.newTuple}
 	b.emitOperations(changes)
 	b.operations = append(b.operations, Operation{Table: changes.table, Kind: Move, Unchanged: markUnchanged(b.newValues), Rows: []Row{row}})
 	return nil
@@ -292,7 +300,9 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 
 func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
 	if added.Op != change.OpInsert && changes.partition.containsRow(changes.id, added.Old) {
-		changes.findRow(added.Old, false).Count--
+		if err := changes.countCopy(added.Old, b.generated.oldTuple, -1); err != nil {
+			return err
+		}
 	}
 	if added.Op == change.OpDelete {
 		return nil
@@ -301,7 +311,7 @@ func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTup
 		return fmt.Errorf("%w: an update of the keyless table %s lacks the old value of an unchanged column", ErrMismatch, changes.table.Name)
 	}
 	if changes.partition.containsRow(changes.id, newTuple) {
-		changes.findRow(newTuple, false).Count++
+		return changes.countCopy(newTuple, fillGenerated(b.generated.newTuple, b.generated.oldTuple), 1)
 	}
 	return nil
 }

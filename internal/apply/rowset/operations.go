@@ -82,7 +82,7 @@ func (b *Builder) emitKeyless(changes *tableChanges) {
 	start = len(b.rowStorage)
 	for _, row := range changes.rows {
 		for range row.Count {
-			b.rowStorage = append(b.rowStorage, Row{Values: row.Key})
+			b.rowStorage = append(b.rowStorage, Row{Values: row.Key, Generated: row.Generated})
 		}
 	}
 	b.emitStoredRows(changes.table, Insert, start)

@@ -49,6 +49,11 @@ type Table struct {
 	costs      [Delete + 1]costEstimate // by Kind
 }
 
+// AcceptsLayout reports whether rows of layout belong to this definition.
+func (t *Table) AcceptsLayout(layout change.Layout) bool {
+	return layout == t.Layout || t.Projection != nil && layout == t.Projection.From
+}
+
 // HasAmbiguousKeys reports whether the hashing of the key leaves out a column.
 func (t *Table) HasAmbiguousKeys() bool {
 	return slices.ContainsFunc(t.Key, func(column KeyColumn) bool { return column.Hashing == HashNone })

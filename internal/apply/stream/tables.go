@@ -241,7 +241,7 @@ func (c *chunkRouter) updateShadow(next *change.Change, isAllowed bool) error {
 			state.mode, state.generation = shadowed, state.generation+1
 		}
 	}
-	switch isUsable := isAllowed && state.shadow != nil && state.shadow.Layout == next.Layout; {
+	switch isUsable := isAllowed && state.shadow != nil && state.shadow.AcceptsLayout(next.Layout); {
 	case state.overflows || state.hasOverflow && !isUsable || state.isLoading && (!isUsable || next.Op != change.OpInsert):
 		state.overflows = true
 	case !isUsable:

@@ -11,6 +11,9 @@ const stagingPublicationCount = 16
 // PublicationNames are PublicationName and the staging publications (sql/primary_staging.sql). A table in any of them is published.
 var PublicationNames = append([]string{PublicationName}, listStagingPublications()...)
 
+// GeneratedPublicationName has the tables whose rows include their stored generated columns.
+var GeneratedPublicationName = PublicationNames[len(PublicationNames)-1]
+
 func listStagingPublications() []string {
 	names := make([]string, stagingPublicationCount)
 	for index := range names {

@@ -17,7 +17,8 @@ type ColumnStorage struct {
 	Options int32
 	// IsRebuilt is set if the row, and the pg_class rows of the table and of all its indexes, were written since the previous audit.
 	IsRebuilt bool
-	// PrecedesRewrite is false if the row's writer began with VACUUM FULL or CLUSTER of the table. It is nil if that is unknown.
+	// PrecedesRewrite is false if no conversion can precede a VACUUM FULL or CLUSTER unreported: all relays use the WAL source, which reports each.
+	// The catalogs cannot tell, because other commands can leave the same rows.
 	PrecedesRewrite *bool
 }
 

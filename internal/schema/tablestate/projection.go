@@ -10,7 +10,7 @@ import (
 	"slipstream/internal/change"
 )
 
-// LoadProjection returns the projection to the table's Layout, or nil if the primary's table has no stored generated column.
+// LoadProjection returns the result of NewProjection for the primary's table.
 func LoadProjection(ctx context.Context, store *pgx.Conn, table Table) (*change.Projection, error) {
 	var names []string
 	var typeOIDs []uint32
@@ -23,8 +23,19 @@ func LoadProjection(ctx context.Context, store *pgx.Conn, table Table) (*change.
 		uint32(table.ID)).Scan(&names, &typeOIDs, &isGenerated); err != nil {
 		return nil, fmt.Errorf("list the generated columns of table %s: %w", table.FormatName(), err)
 	}
+	return NewProjection(table.Layout, names, typeOIDs, isGenerated), nil
+}
+
+// NewProjection takes all stored columns, and returns their projection to layout, or nil if none is generated.
+func NewProjection(layout change.Layout, names []string, typeOIDs []uint32, isGenerated []bool) *change.Projection {
 	if !slices.Contains(isGenerated, true) {
-		return nil, nil
+		return nil
 	}
-	return &change.Projection{From: change.HashLayout(names, typeOIDs), To: table.Layout, IsGenerated: isGenerated}, nil
+	projection := &change.Projection{From: change.HashLayout(names, typeOIDs), To: layout, IsGenerated: isGenerated}
+	for index, name := range names {
+		if isGenerated[index] {
+			projection.GeneratedNames = append(projection.GeneratedNames, name)
+		}
+	}
+	return projection
 }

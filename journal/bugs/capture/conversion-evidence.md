@@ -20,6 +20,8 @@ A domain's new `CHECK` constraint was audited but ignored, because the replica l
 **Cost.** A table without a TOAST table is copied needlessly if it has a column with a missing value and no default, and `CLUSTER` is not the first command of its transaction, or a command waits for its `VACUUM FULL`.
 So is one that release 76adb19 described, once, if it has a column privilege and `REASSIGN OWNED` follows a rewrite.
 
-**Cannot be closed.** For such a column, take a conversion, and then a transaction with `CLUSTER` and a command that writes the column's row unchanged, all without event triggers and between two audits.
-Its last command gets the ID with which `CLUSTER` would have cleared the missing value, so the catalogs equal those after `CLUSTER` alone (`TestClusterAndAnUnchangedColumnRowHideAConversion`). Without the excuse, each ordinary `VACUUM FULL` of such a table would cause a copy.
+**The last excuse.** For such a column, take a conversion, and then a transaction with `CLUSTER` and a command that writes the column's row unchanged, all without event triggers and between two audits.
+Its last command gets the ID with which `CLUSTER` would have cleared the missing value, so the catalogs equal those after `CLUSTER` alone (`TestAuditFindsAConversionBeforeClusterAndAnUnchangedColumnRow`).
+So the excuse now holds only while every relay uses the WAL source, which reports each conversion. On pgoutput, the first `VACUUM FULL` or `CLUSTER` of such a table causes a copy.
+That deleted the command IDs, and the audit before `GRANT` and `DETACH PARTITION` that preserved them.
 A description from before this change has no hash of its generation expression, so a direct write to that is not found.

@@ -90,7 +90,7 @@ A collation in a subtransaction that rolls back would leave nothing, but a seed 
 
 - *A redefined UTC, and an update without a restart.* Two sessions write equal inputs and store different values. Confirmation evaluates the inputs in a third session, so it accepts one of the two wrongly.
   No view shows another session's `TimeZone` or libraries, and the row can be gone before its key is read. Only refusing every column with `'UTC'`, a zone or PostGIS is safe, and those are ordinary.
-  The WAL has the values, and so has pgoutput from 18, but the log's format drops them. `TestKnownIssueWriterRedefinesUTC` shows the first case. The second needs a private installation's files.
+  The WAL has the values, and so has pgoutput from 18, but the log's format drops them. [A later change](../../decisions/definitions/compared-generated-values.md) carries them.
 
 ## A stale read after a restart
 

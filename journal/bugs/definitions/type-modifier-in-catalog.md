@@ -36,7 +36,17 @@ but it scans the primary twice and plans a query for each table with a `varchar(
 
 A seed from a peer skips the check.
 
-**Still open.** The primary does not convert a value that `INSERT ... SELECT` takes from a column with the same modifier. So such a value can reach another table through the log, where apply converts it.
-That needs the catalog write first, and its source table is refused with that reason.
-Refusing the other tables with that modifier would not close it, because the source can be unlogged, excluded or dropped. Only comparing each applied value with its bytes would,
-at a cost for every table with a `varchar(n)`. `TestKnownIssueApplyConvertsValueThatViolatesItsModifier` shows it.
+## Such a value reached another table
+
+The primary does not convert a value that `INSERT ... SELECT` takes from a column with the same modifier, and apply did.
+
+**Fix.** Apply checks each value against the modifiers of its column, at any depth (`store/typemod`), and leaves the table to a copy, which refuses it.
+The columns of a load have no modifiers, so a small one is compared after its insert. A large one keeps its files, and so its values.
+
+**Rejected.** Refusing the other tables with that modifier: the source can be unlogged, excluded or dropped. Comparing bytes in the store, as a copy does: it would double the traffic of every table with a
+`varchar(n)`, and `COPY` returns nothing. Writing the value unconverted: every receive function applies the modifier.
+
+So the check by type is back, for the binary format only. This time `TestConvertsAgreesWithTheServer` compares it with the server's casts, ranges and the fields of an `interval` included.
+Of the extensions' modifiers it knows that of `geometry`. Those of pgvector reject a value, which also causes the copy.
+
+**Test.** `TestValueThatViolatesItsModifierIsNeverConverted` failed for an insert, an update and a load.

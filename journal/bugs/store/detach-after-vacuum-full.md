@@ -15,3 +15,5 @@ Replicas copied it if `DETACH PARTITION` followed `VACUUM FULL` before the next 
 **Cost.** These commands look up their words in `pg_class` once more.
 
 **Still open.** Such a table is copied if a relay's audit first sees the `VACUUM FULL` while the second command is uncommitted (`TestKnownIssueAuditDuringOpenDetachAfterVacuumFullCausesCopy`), and on pgoutput after two rewrites between two audits.
+
+[A later change](../capture/conversion-evidence.md) removed this fix, and the command IDs that it preserved.

@@ -1,6 +1,12 @@
 -- Describes roles and the database, whose changes fire no event trigger.
 
 -- The store withholds most built-in roles, so their members get their memberships, except those that initdb grants.
+-- The key of the SCRAM salts that replicas show for unknown roles, which set-up records in this function's comment. Whoever can read it can read pg_roles.
+CREATE OR REPLACE FUNCTION slipstream.get_mock_salt_key() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN obj_description('slipstream.get_mock_salt_key'::regproc, 'pg_proc');
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.describe_memberships(described_oid oid, has_inherit boolean) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
     WITH RECURSIVE granted(member_oid, role_oid, inherits, can_set, is_admin) AS (
         SELECT 0::oid, described_oid, true, true, false
@@ -51,7 +57,7 @@ BEGIN
     FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
-        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
+        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text, 'mockSaltKey', slipstream.get_mock_salt_key(),
         'parameterPrivileges', slipstream.describe_parameter_privileges(), 'libraries', slipstream.describe_libraries(),
         'builtinMemberships', (SELECT jsonb_agg(m || jsonb_build_object('member', member::bigint) ORDER BY member, m)
             FROM (SELECT DISTINCT member FROM pg_auth_members WHERE member BETWEEN 11 AND 16383) b, slipstream.describe_memberships(b.member, true) m),

@@ -39,6 +39,8 @@ BEGIN
         EXECUTE statement;
     END LOOP;
     PERFORM slipstream.enable_triggers();
+    PERFORM slipstream.execute_without_triggers(format('COMMENT ON FUNCTION slipstream.get_mock_salt_key IS %L', gen_random_uuid()))
+    WHERE slipstream.get_mock_salt_key() IS NULL;
     -- pg_dump locks and reads every table.
     IF NOT has_schema_privilege('pg_database_owner', 'slipstream', 'USAGE')
             OR false IN (SELECT has_table_privilege('pg_database_owner', table_oid, 'SELECT') FROM unnest(tables) table_oid) THEN
@@ -68,7 +70,7 @@ BEGIN
         INSERT INTO slipstream.capture_gap (reason, is_repaired) SELECT alteration, true
         WHERE EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, 'slipstream_') AND coalesce(database = current_database(), true));
     ELSE
-        PERFORM slipstream.defer_mispublished_tables();
+        PERFORM slipstream.defer_mispublished_tables(), slipstream.defer_tables_without_generated_columns();
     END IF;
 
     -- Triggers fire in the order of their names. These must precede a user's trigger that writes rows.

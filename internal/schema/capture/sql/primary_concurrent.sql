@@ -2,12 +2,7 @@
 
 -- The first transaction of DETACH PARTITION CONCURRENTLY hides the partition from its parent.
 CREATE OR REPLACE FUNCTION slipstream.prepare_detach() RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
-DECLARE
-    statements text := left(slipstream.get_running_statements(), 20000);
 BEGIN
-    IF statements ~* '\m(DETACH|OWNER|SCHEMA)\M' THEN -- These update the pg_class rows of a table and of all its indexes.
-        PERFORM slipstream.audit_rewritten_tables(slipstream.list_words(statements), NULL);
-    END IF;
     IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off'
             AND (current_setting('slipstream.is_own_command', true) = 'on' AND session_user = current_user) IS NOT TRUE THEN
         PERFORM slipstream.schedule_commit_call('slipstream.capture_pending_detaches()', 0);

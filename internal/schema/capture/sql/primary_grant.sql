@@ -38,7 +38,6 @@ BEGIN
         statements := left(concat(statements, ' ', current_query()), 20000);
         words := slipstream.list_words(statements);
         schema_names := CASE WHEN statements ~* 'ALL\s+(TABLES|SEQUENCES)' THEN words END;
-        PERFORM slipstream.audit_rewritten_tables(words, schema_names);
         PERFORM set_config('slipstream.before_grant', slipstream.read_catalogs(format('slipstream.inspect_named_relations(%L, %L)', words, schema_names))::text, true);
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not prepare for GRANT or REVOKE: %', sqlerrm;

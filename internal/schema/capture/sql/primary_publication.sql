@@ -219,6 +219,7 @@ BEGIN
                 slipstream.list_covering_modes(CASE WHEN was_published THEN 'SHARE UPDATE EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END)))
             FROM t WHERE was_published <> (refusal IS NULL) GROUP BY was_published))
         SELECT coalesce(jsonb_agg(to_jsonb(t) || jsonb_build_object('is_locked', table_oid = ANY (locked.oids),
+            'needs_move', refusal IS NULL AND slipstream.lacks_generated_columns(table_oid),
             'cause', CASE WHEN was_published AND refusal IS NOT NULL THEN slipstream.find_refusal_cause(ARRAY[table_oid]) END)
             ORDER BY table_oid), '[]') FROM t, locked);
 END $$;
@@ -239,7 +240,7 @@ DECLARE
     entry jsonb;
 BEGIN
     FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_publication(%L)', oids)))
-        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, version text, is_view boolean, is_locked boolean, cause text)
+        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, version text, is_view boolean, is_locked boolean, cause text, needs_move boolean)
     LOOP
         IF t.is_view THEN
             RETURN NEXT slipstream.make_replication_entry('observe', t.table_oid, t.refusal IS NULL, t.refusal, NULL);
@@ -248,6 +249,15 @@ BEGIN
         IF t.cause = 'wrong_publication' AND t.is_locked THEN
             PERFORM slipstream.set_published(t.table_oid, false);
             RETURN QUERY SELECT slipstream.update_publication(ARRAY[t.table_oid]);
+            CONTINUE;
+        END IF;
+        IF t.needs_move AND slipstream.filter_locked_relations(ARRAY[t.table_oid], slipstream.list_covering_modes('ACCESS EXCLUSIVE')) <> '{}' THEN
+            BEGIN
+                PERFORM slipstream.publish_generated_columns(t.table_oid);
+                RETURN QUERY SELECT slipstream.update_publication(ARRAY[t.table_oid]);
+            EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+                RETURN NEXT slipstream.defer_table(t.table_oid);
+            END;
             CONTINUE;
         END IF;
         published := t.refusal IS NULL AND (t.was_published OR t.is_locked);

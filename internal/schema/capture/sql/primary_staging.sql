@@ -2,18 +2,56 @@
 -- So a transaction adds its tables to a staging publication that no other has locked, and moves them to publication slipstream
 -- at its commit. A relay moves those that remain. Sources read all these publications alike.
 
--- From version 18 on, the last one instead keeps the tables that have REPLICA IDENTITY FULL and a stored generated column. PostgreSQL
--- rejects their updates unless their publication sends those columns. Relays of earlier releases would not read one with a new name.
+-- The last one instead keeps the tables whose rows include their stored generated columns: on the WAL source, and from version 18 on
+-- on pgoutput. Relays of earlier releases would not read one with a new name.
 CREATE OR REPLACE FUNCTION slipstream.get_generated_publication() RETURNS name LANGUAGE sql STABLE AS $$
     SELECT names[cardinality(names)] FROM CAST('{/* staging publications */}' AS name[]) names
-    WHERE current_setting('server_version_num')::integer >= 180000
+    WHERE current_setting('server_version_num')::integer >= 150000
 $$;
 
--- The publication in which the table stays.
+CREATE OR REPLACE FUNCTION slipstream.is_staging_enabled() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF current_setting('server_version_num')::integer < 150000 OR NOT slipstream.has_staging_columns() THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}');
+END $$;
+
+-- The publication in which the table stays. From version 18 on, PostgreSQL rejects an update under REPLICA IDENTITY FULL unless that sends
+-- the generated columns. Replicas also need those that can differ between sessions: each has its own time zones and libraries of extensions.
 CREATE OR REPLACE FUNCTION slipstream.choose_publication(table_oid oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN coalesce((SELECT slipstream.get_generated_publication() FROM pg_class WHERE oid = table_oid AND relreplident = 'f'
-        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped)), 'slipstream');
+    RETURN coalesce((SELECT slipstream.get_generated_publication() FROM (
+            SELECT adbin::text FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+            WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped OFFSET 0) e(tree)
+        WHERE current_setting('server_version_num')::integer >= 180000 AND (SELECT relreplident = 'f' FROM pg_class WHERE oid = table_oid)
+            OR (slipstream.has_variable_zone(tree) IS NOT NULL OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d{5,})', 'g') parts
+                WHERE (SELECT probin IS NOT NULL FROM pg_proc WHERE oid = parts[1]::oid)))
+                AND slipstream.is_staging_enabled() LIMIT 1), 'slipstream');
+END $$;
+
+-- Whether a published table belongs in the publication of get_generated_publication, and can be moved there.
+CREATE OR REPLACE FUNCTION slipstream.lacks_generated_columns(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF slipstream.choose_publication(table_oid) = 'slipstream' THEN
+        RETURN false;
+    END IF;
+    RETURN slipstream.is_published_in_snapshot(table_oid) AND slipstream.choose_publication(table_oid) <> ALL (slipstream.list_publications_in_snapshot(table_oid))
+        AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = table_oid), 'USAGE');
+END $$;
+
+-- Moves such a table, or raises lock_not_available. Replicas accept rows with and without those columns, so the table can have writers.
+CREATE OR REPLACE FUNCTION slipstream.publish_generated_columns(table_oid oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    PERFORM slipstream.set_published(table_oid, false);
+    PERFORM slipstream.alter_publication(slipstream.get_generated_publication(), 'ADD', ARRAY[table_oid]);
+END $$;
+
+-- Leaves to a relay the tables that an earlier release has published without those columns.
+CREATE OR REPLACE FUNCTION slipstream.defer_tables_without_generated_columns() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO slipstream.deferred_table
+    SELECT attrelid FROM (SELECT DISTINCT attrelid FROM pg_attribute WHERE attgenerated = 's' OFFSET 0) t WHERE slipstream.lacks_generated_columns(attrelid);
 END $$;
 
 -- Replicas of earlier releases must refuse such a table. They would take its rows from pgoutput for a sign of a wrong schema, and seed.
@@ -88,6 +126,9 @@ BEGIN
     UPDATE slipstream.capture_state SET older_slots = array_remove(older_slots, slot)
     WHERE CASE WHEN slot = ANY (older_slots) THEN NOT EXISTS (SELECT FROM pg_replication_slots
         WHERE starts_with(slot_name, slot) AND pg_current_xact_id()::text::bigint - age(catalog_xmin) <= staging_xid::text::bigint) END;
+    IF FOUND THEN
+        PERFORM slipstream.defer_tables_without_generated_columns();
+    END IF;
     RETURN NOT EXISTS (SELECT FROM slipstream.capture_state WHERE slot = ANY (older_slots));
 END $$;
 
@@ -106,11 +147,8 @@ CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LA
 DECLARE
     publication name := nullif(current_setting('slipstream.staging_publication', true), '');
     needs_empty boolean;
-    is_enabled boolean := false;
+    is_enabled constant boolean := slipstream.is_staging_enabled();
 BEGIN
-    IF current_setting('server_version_num')::integer >= 150000 AND slipstream.has_staging_columns() THEN
-        is_enabled := EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}');
-    END IF;
     IF slipstream.get_generated_publication() IS NOT NULL
             AND slipstream.read_catalogs(format('slipstream.choose_publication(%s)', table_oid)) <> '"slipstream"' THEN
         IF NOT is_enabled OR NOT slipstream.try_alter_publication(slipstream.get_generated_publication(), 'ADD', ARRAY[table_oid]) THEN

@@ -134,6 +134,7 @@ BEGIN
                     ELSE slipstream.lock_table_as_owner(table_oid, CASE wait_method WHEN 'queue' THEN '100ms' ELSE '1ms' END) END
                 FROM slipstream.check_eligibility(deferred[n:n]), LATERAL (SELECT CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
                     WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END) m(mode);
+                PERFORM slipstream.publish_generated_columns(deferred[n]) WHERE slipstream.lacks_generated_columns(deferred[n]);
             END IF;
             entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'rm'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));

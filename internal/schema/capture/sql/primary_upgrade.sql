@@ -13,4 +13,5 @@ END $$;
 
 DROP FUNCTION IF EXISTS slipstream.has_host_rules_table(), slipstream.store_host_rules(jsonb), slipstream.load_host_rules(jsonb),
     slipstream.has_edited_host_rules(), slipstream.read_host_rules(jsonb), slipstream.describe_host_rule_tokens(text[], text),
-    slipstream.describe_labels(), slipstream.capture_untriggered();
+    slipstream.describe_labels(), slipstream.capture_untriggered(),
+    slipstream.audit_rewritten_tables(name[], name[]), slipstream.inspect_rewritten_tables(name[], name[]);

@@ -39,8 +39,7 @@ BEGIN
 END $$;
 
 -- The fields IsRebuilt and PrecedesRewrite of description.ColumnStorage. If no audit has seen a conversion, then no audit has seen
--- a later writer of its rows either. As the first command of a transaction, VACUUM FULL or CLUSTER writes the table's row with a fixed
--- command ID, and the first index's with the next. A conversion needs more commands. An update overwrites a row's command ID.
+-- a later writer of its rows either.
 CREATE OR REPLACE FUNCTION slipstream.describe_rewrite(table_oid oid, column_xmin xid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     maximum_age integer := (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state);
@@ -48,40 +47,10 @@ BEGIN
     IF age(column_xmin) > maximum_age THEN
         RETURN '{"isRebuilt": false}';
     END IF;
-    RETURN (SELECT jsonb_build_object('isRebuilt', bool_and(age(xmin) <= maximum_age), 'precedesRewrite', CASE
-            WHEN bool_or(xmin = column_xmin) THEN min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmin = column_xmin AND xmax = '0')
-                IS DISTINCT FROM CASE WHEN bool_or(oid = table_oid AND reltoastrelid <> 0) THEN 6 ELSE 2 END
-            -- The WAL source reports each conversion itself.
-            WHEN NOT EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput' AND database = current_database()) THEN false END)
+    RETURN (SELECT jsonb_build_object('isRebuilt', bool_and(age(xmin) <= maximum_age), 'precedesRewrite', (
+            SELECT bool_and(slot_type = 'physical') IS NOT TRUE FROM pg_replication_slots
+            WHERE starts_with(slot_name, 'slipstream_') AND NOT temporary AND coalesce(database = current_database(), true)))
         FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)));
-END $$;
-
--- The audit's entries for the columns whose missing value a VACUUM FULL or CLUSTER of a named table may have cleared since the previous audit.
-CREATE OR REPLACE FUNCTION slipstream.inspect_rewritten_tables(names name[], schema_names name[], OUT snapshot pg_snapshot, OUT entries jsonb)
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    relations oid[] := slipstream.list_named_relations(names, schema_names);
-    maximum_age integer := (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state);
-BEGIN
-    SELECT pg_current_snapshot(), jsonb_agg(slipstream.make_entry('observe', 'column', attrelid, attnum, attrelid, jsonb_build_object('compared', '{}'::jsonb,
-        'copied', jsonb_build_object('storage', slipstream.describe_column_storage(attrelid, attnum) || '{"isRebuilt": true, "precedesRewrite": false}'))))
-    INTO snapshot, entries
-    FROM (SELECT oid, xmin FROM pg_class WHERE oid = ANY (relations) AND CASE WHEN relkind = 'r' AND reltoastrelid = 0 AND age(xmin) <= maximum_age
-            THEN NOT slipstream.is_own(xmin) AND xmin NOT IN (SELECT slipstream.list_audited_writers(maximum_age)) END OFFSET 0) c(table_oid, writer),
-        LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0
-            AND CASE WHEN xmin = writer AND NOT (atthasmissing OR atthasdef OR attisdropped) AND slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}'
-                THEN slipstream.describe_rewrite(attrelid, xmin) = '{"isRebuilt": true, "precedesRewrite": false}' END OFFSET 0) a;
-END $$;
-
--- Sends those entries at ddl_command_start, because the command overwrites the command IDs that describe_rewrite needs.
-CREATE OR REPLACE FUNCTION slipstream.audit_rewritten_tables(names name[], schema_names name[]) RETURNS void
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET lock_timeout = '700ms' AS $$
-BEGIN
-    PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', entries))])
-    FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_rewritten_tables(%L, %L)', names, schema_names))) AS result(snapshot pg_snapshot, entries jsonb)
-    WHERE entries IS NOT NULL;
-EXCEPTION WHEN OTHERS THEN
-    RAISE LOG 'slipstream could not audit the tables of a command: %', sqlerrm;
 END $$;
 
 -- Adds a description.EarlierVersion to an entry. The caller's snapshot is that of the start of the command.

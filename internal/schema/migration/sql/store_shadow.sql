@@ -27,17 +27,19 @@ $$;
 
 CREATE OR REPLACE FUNCTION slipstream.insert_shadow_rows(table_oid oid, shadow_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    generated_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's');
+    -- The columns of a load have no type modifiers.
+    computed_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute a WHERE attrelid = table_oid AND NOT attisdropped AND (attgenerated = 's'
+        OR attgenerated = '' AND atttypmod >= 0 AND atttypmod <> (SELECT atttypmod FROM pg_attribute WHERE attrelid = shadow_oid AND attnum = a.attnum)));
     has_difference boolean;
 BEGIN
     EXECUTE (SELECT format('INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s', table_oid::regclass, '(' || names || ')', names, shadow_oid::regclass) FROM (
         SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') c(names));
-    IF generated_names IS NOT NULL THEN
+    IF computed_names IS NOT NULL THEN
         EXECUTE format('SELECT EXISTS (SELECT ROW(%1$s)::text COLLATE "C" FROM %2$s EXCEPT ALL SELECT ROW(%1$s)::text COLLATE "C" FROM ONLY %3$s)',
-            generated_names, shadow_oid::regclass, table_oid::regclass) INTO has_difference;
+            computed_names, shadow_oid::regclass, table_oid::regclass) INTO has_difference;
     END IF;
     IF has_difference THEN
-        RAISE 'the store computes other values of the generated columns % than the primary has', generated_names;
+        RAISE 'the store computes other values of the columns % than the primary has', computed_names;
     END IF;
 END $$;
 

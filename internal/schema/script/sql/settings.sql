@@ -8,8 +8,8 @@ $$;
 -- Whether a reader's session can have the primary's value. context is NULL for a parameter that pg_settings lacks.
 CREATE OR REPLACE FUNCTION slipstream.is_reader_setting(name text, context text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
     SELECT CASE WHEN context IS NULL
-        -- A library that is not loaded yet would run programs or open files because of these.
-        THEN name LIKE '%.%' AND name !~* '^(plperl\.on_|pltclu?\.start_proc|postgis\.(enable_outdb|gdal))'
+        -- A library that is not loaded yet would run programs or open files because of these, and the first two are the gateway's.
+        THEN name LIKE '%.%' AND name !~* '^(slipstream_(store|gateway)\.|plperl\.on_|pltclu?\.start_proc|postgis\.(enable_outdb|gdal))'
         ELSE (context = 'user' OR lower(name) IN ('plpgsql.variable_conflict', 'event_triggers'))
             AND name !~* '^(default_transaction_\w*|transaction_(isolation|read_only|deferrable)|\w*(tablespace|preload)\w*)$' END
 $$;

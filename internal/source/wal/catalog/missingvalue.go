@@ -102,7 +102,7 @@ func (t translator) translateElements(elementOID uint32, data []byte, headerSize
 
 // translateRow takes a count of attributes, and then a type OID and a value for each.
 func (t translator) translateRow(oid, relation uint32, data []byte) ([]byte, error) {
-	columns, err := t.buildColumns(relation, false)
+	columns, err := t.buildColumns(relation, "")
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 	if isOldFile || class.HasCopiedFile || !v.hasRow(classOID, oid, v.isUserTable) {
 		return nil
 	}
-	columns, err := v.buildColumns(v.getOID(class, classOID), false)
+	columns, err := v.buildColumns(v.getOID(class, classOID), "")
 	if err != nil || datum.CheckColumns(columns) != nil {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
@@ -192,10 +193,16 @@ func (v *view) isOwnPublication(publication *row) bool {
 	return slices.Contains(capture.PublicationNames, v.getName(publication, publicationName))
 }
 
-func (v *view) isPublished(class *row) bool {
+func (v *view) isPublished(class *row) bool { return v.isMember(class, v.isOwnPublication) }
+
+func (v *view) isGeneratedPublication(publication *row) bool {
+	return v.getName(publication, publicationName) == capture.GeneratedPublicationName
+}
+
+func (v *view) isMember(class *row, isSelected func(publication *row) bool) bool {
 	for member := range v.findRows(memberRelation, v.getOID(class, classOID)) {
 		for publication := range v.findRows(publicationOID, v.getOID(member, memberPublication)) {
-			if v.isOwnPublication(publication) {
+			if isSelected(publication) {
 				return v.getChar(class, classKind) == 'r'
 			}
 		}
@@ -243,8 +250,13 @@ func (v *view) describeTable(class *row) (*Table, error) {
 	} else if schemaName == primary.SchemaName && tableName == primary.SchemaChangeTable {
 		table.Role = RoleSchemaChange
 	}
-	if table.Columns, err = v.buildColumns(uint32(table.ID), true); err != nil {
+	if table.Columns, err = v.buildColumns(uint32(table.ID), "sv"); err != nil {
 		return nil, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	if v.isMember(class, v.isGeneratedPublication) {
+		if columns, err := v.buildColumns(uint32(table.ID), "v"); err == nil && datum.CheckColumns(columns) == nil {
+			table.Columns = columns
+		}
 	}
 	table.Layout = hashLayout(table.Columns)
 	return table, nil
@@ -261,7 +273,8 @@ func hashLayout(columns []datum.Column) change.Layout {
 	return change.HashLayout(names, typeOIDs)
 }
 
-func (v *view) buildColumns(relation uint32, omitsGenerated bool) ([]datum.Column, error) {
+// buildColumns omits the columns whose attgenerated is in omittedKinds.
+func (v *view) buildColumns(relation uint32, omittedKinds string) ([]datum.Column, error) {
 	attributes := slices.SortedFunc(v.findRows(attributeRelation, relation), func(a, b *row) int {
 		return int(v.getInt16(a, attributeNumber) - v.getInt16(b, attributeNumber))
 	})
@@ -276,7 +289,7 @@ func (v *view) buildColumns(relation uint32, omitsGenerated bool) ([]datum.Colum
 		}
 		column := datum.Column{Storage: v.getColumnStorage(attribute), Name: v.getName(attribute, attributeName), TypeOID: v.getOID(attribute, attributeType)}
 		// A dropped column has type 0.
-		column.IsOmitted = column.TypeOID == 0 || omitsGenerated && v.getChar(attribute, attributeGenerated) != 0
+		column.IsOmitted = column.TypeOID == 0 || strings.IndexByte(omittedKinds, v.getChar(attribute, attributeGenerated)) >= 0
 		if !column.IsOmitted {
 			var err error
 			if column.Type, err = v.findType(column.TypeOID); err != nil {
@@ -332,7 +345,7 @@ func (v *view) buildType(oid uint32) (*datum.Type, error) {
 		}
 		return datum.NewEnum(labels), nil
 	case 'c':
-		columns, err := v.buildColumns(v.getOID(r, typeRelation), false)
+		columns, err := v.buildColumns(v.getOID(r, typeRelation), "")
 		return datum.NewComposite(storage, columns), err
 	case 'r':
 		return v.buildRange(datum.NewRange, storage, rangeType, oid)

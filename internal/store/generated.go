@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+// A generated value can depend on its writer's session: on its TimeZone, and on the zone files and libraries that it has loaded.
+// The source then sends the value, and apply compares it with the one that the store has computed. A difference leaves the table to a copy,
+// which refuses it while the primary has such a row.
+
+var errOtherGeneratedValue = errors.New("the primary has stored another value than this replica computes")
+
+// hasGeneratedValues reports whether the source has sent those of one of the rows.
+func hasGeneratedValues(operation *rowset.Operation) bool {
+	return operation.Table.Projection != nil && operation.Table.ColumnCount > 0 &&
+		slices.ContainsFunc(operation.Rows, func(row rowset.Row) bool { return len(row.Generated) > 0 })
+}
+
+// addComparedWrite queues an operation that hasGeneratedValues. The pipeline's run then sets rows.differs.
+func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifiedRows) {
+	definition, names := operation.Table.Definition.(*tableDefinition), operation.Table.Projection.GeneratedNames
+	if operation.Kind != rowset.Insert {
+		s.addArrayStatement(operation, byKey, nil)
+	}
+	// An update can keep an out-of-line value, so the rows are grouped by the indexes of their values in storeColumns.
+	groups := map[string][]rowset.Row{}
+	for _, row := range operation.Rows {
+		compared := make([]byte, len(definition.storeColumns))
+		values, _ := row.Generated.Split(nil) // The projection has validated the tuple.
+		row.Values = slices.Clip(row.Values)
+		if operation.Kind != rowset.Insert {
+			row.Key, row.Values = definition.selectNewKey(operation.Kind, row), nil
+		}
+		for index, listed := range definition.storeColumns {
+			// pgoutput rounds the text of a column that IsStored.
+			if valueIndex := slices.Index(names, listed.Name); len(values) > 0 && valueIndex >= 0 && !values[valueIndex].IsUnchanged() && !listed.IsStored {
+				compared[index], row.Values = 1, append(row.Values, values[valueIndex]...)
+			}
+		}
+		groups[string(compared)] = append(groups[string(compared)], row)
+	}
+	rows = &unverifiedRows{definition: definition}
+	for compared, group := range groups {
+		s.addArrayStatement(&rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: compared, Rows: group}, listOtherGenerated, nil).
+			onRow = func([][]byte) { rows.differs = true }
+	}
+	return rows
+}
+
+// selectNewKey returns the key that a row has after an Update or a Move.
+func (d *tableDefinition) selectNewKey(kind rowset.Kind, row rowset.Row) (key change.Tuple) {
+	if kind != rowset.Move {
+		return row.Key
+	}
+	values, _ := row.Values.Split(nil)
+	oldKey, _ := row.Key.Split(nil)
+	for keyIndex, index := range d.key {
+		if values[index].IsUnchanged() {
+			values[index] = oldKey[keyIndex]
+		}
+		key = append(key, values[index]...)
+	}
+	return key
+}
+
+// buildGeneratedComparison returns a row if a generated value differs. key.unchanged marks the compared storeColumns.
+// An insert also writes the rows, because a keyless table can lack an index. Another order of its results could only cause a copy.
+func (d *tableDefinition) buildGeneratedComparison(built *rowStatement, key statementKey) {
+	var written []string
+	var condition string
+	if key.kind == rowset.Insert {
+		written = d.addAllColumns(built, len(d.key))
+	} else {
+		condition = d.addKeyCondition(built, key)
+	}
+	var computed, sent []string
+	for index, listed := range d.storeColumns {
+		if key.unchanged[index] != 0 {
+			computed, sent = append(computed, "target."+listed.QuotedName), append(sent, built.addColumn(listed, len(d.key)+len(written)+len(sent)))
+		}
+	}
+	formatText := func(values []string) string { return "ROW(" + strings.Join(values, ", ") + `)::text COLLATE "C"` }
+	built.description = "compare the generated values of " + d.name
+	if key.kind == rowset.Insert {
+		built.description = "INSERT into " + d.name
+		built.sql = fmt.Sprintf(`WITH written AS (INSERT INTO %s AS target (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s RETURNING %s)
+			SELECT WHERE ARRAY(TABLE written) <> ARRAY(SELECT %s FROM %[4]s)`,
+			d.name, strings.Join(d.listColumnNames(""), ", "), strings.Join(written, ", "), built.formatSource(), formatText(computed), formatText(sent))
+	} else {
+		built.sql = fmt.Sprintf("SELECT FROM ONLY %s AS target, %s WHERE %s AND (%s <> %s) IS TRUE",
+			d.name, built.formatSource(), condition, formatText(computed), formatText(sent))
+	}
+}

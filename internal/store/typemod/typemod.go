@@ -1,0 +1,171 @@
+// Package typemod finds the values that a type modifier would pad, round or cut.
+//
+// A primary can hold them: a write to pg_attribute converts no stored value, and INSERT ... SELECT takes one unconverted to any column with
+// the same modifier. The store has no way to write them unconverted. It rejects those that the other built-in modifiers do not allow.
+package typemod
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+)
+
+// Modifier belongs to a column, or to the values at one position within it.
+type Modifier struct {
+	TableOID uint32
+	Column   string
+	// Path leads to those values. Each step is the index of an attribute that is not dropped, or one of the steps in containers.go.
+	Path []int
+	// TypeOID is one of modifiedTypes, or else that of geometry.
+	TypeOID  uint32
+	Value    int32
+	Encoding string
+}
+
+var modifiedTypes = []uint32{
+	pgtype.NumericOID, pgtype.BPCharOID, pgtype.VarcharOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.IntervalOID,
+}
+
+// firstRowTypeOID precedes the composite types of the system views.
+const firstRowTypeOID = 10000
+
+// MayHaveModifier takes a column's type without its domains, arrays and ranges.
+func MayHaveModifier(typeOID uint32) bool {
+	return typeOID >= firstRowTypeOID || slices.Contains(modifiedTypes, typeOID)
+}
+
+const listSQL = `
+WITH RECURSIVE part(table_oid, name, path, type_oid, modifier) AS (
+	SELECT attrelid, attname::text, '{}'::int[], atttypid, atttypmod FROM pg_attribute
+	WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped AND (atttypmod >= 0 OR atttypid >= 10000)
+	UNION ALL SELECT table_oid, name, path || step, inner_oid, inner_modifier
+	FROM part, LATERAL (SELECT * FROM pg_type WHERE oid = type_oid OFFSET 0) t, LATERAL (
+		SELECT '{}'::int[], typbasetype, typtypmod WHERE typtype = 'd'
+		UNION ALL SELECT '{-1}', typelem, modifier WHERE typtype <> 'd' AND typelem <> 0 AND typlen = -1
+		UNION ALL SELECT '{-2}', rngsubtype, -1 FROM pg_range WHERE typtype = 'r' AND rngtypid = t.oid
+		UNION ALL SELECT '{-3}', rngtypid, -1 FROM pg_range WHERE typtype = 'm' AND rngmultitypid = t.oid
+		UNION ALL SELECT ARRAY[row_number() OVER (ORDER BY attnum)::int - 1], atttypid, atttypmod FROM pg_attribute
+			WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+	) contained(step, inner_oid, inner_modifier))
+SELECT *, getdatabaseencoding()::text FROM part
+WHERE modifier >= 0 AND (type_oid = ANY ($2) OR (SELECT typname = 'geometry' AND typtype = 'b' FROM pg_type WHERE oid = type_oid))`
+
+// List returns the modifiers of tables, by their OIDs.
+func List(ctx context.Context, conn *pgx.Conn, tableOIDs []uint32) (map[uint32][]Modifier, error) {
+	if len(tableOIDs) == 0 {
+		return nil, nil
+	}
+	modifiers, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[Modifier], listSQL, tableOIDs, modifiedTypes)
+	byTable := map[uint32][]Modifier{}
+	for _, modifier := range modifiers {
+		byTable[modifier.TableOID] = append(byTable[modifier.TableOID], modifier)
+	}
+	return byTable, err
+}
+
+// Converts takes a value of the column in its binary format. The result for a malformed one is arbitrary.
+func (m *Modifier) Converts(value change.Value) bool { return m.convertsPart(value, m.Path) }
+
+// headerBytes is included in the modifiers of numeric and of the character types.
+const headerBytes = 4
+
+func (m *Modifier) convertsPart(value change.Value, path []int) bool {
+	if value.IsNull() || value.IsUnchanged() {
+		return false
+	}
+	switch data := value.Data(); {
+	case len(path) > 0:
+		return slices.ContainsFunc(selectParts(data, path[0]), func(part change.Value) bool { return m.convertsPart(part, path[1:]) })
+	case m.TypeOID == pgtype.BPCharOID:
+		return countCharacters(data, m.Encoding) != int(m.Value-headerBytes)
+	case m.TypeOID == pgtype.VarcharOID:
+		return len(data) > int(m.Value-headerBytes) && countCharacters(data, m.Encoding) > int(m.Value-headerBytes)
+	case len(data) < 8:
+		return false
+	case m.TypeOID == pgtype.NumericOID:
+		return convertsNumeric(data, int((m.Value-headerBytes)<<21>>21)) // The scale is in the last 11 bits, and signed.
+	case m.TypeOID >= change.FirstUserOID:
+		return convertsGeometry(data, m.Value)
+	default:
+		return m.convertsTime(data)
+	}
+}
+
+// countCharacters takes text in a server encoding.
+func countCharacters(text []byte, encoding string) (count int) {
+	isEUC, isMule := strings.HasPrefix(encoding, "EUC"), encoding == "MULE_INTERNAL"
+	if encoding == "UTF8" {
+		return utf8.RuneCount(text)
+	} else if !isEUC && !isMule {
+		return len(text)
+	}
+	for ; len(text) > 0; count++ {
+		size := 2
+		switch first := text[0]; {
+		case first < utf8.RuneSelf:
+			size = 1
+		case encoding == "EUC_TW" && first == 0x8E, isMule && first >= 0x9C:
+			size = 4
+		case isEUC && first == 0x8F, isMule && first >= 0x90:
+			size = 3
+		}
+		text = text[min(size, len(text)):]
+	}
+	return count
+}
+
+// convertsNumeric takes the number of digits, the weight of the first, the sign, the scale, and digits of base 10,000.
+func convertsNumeric(data []byte, scale int) bool {
+	const firstSpecialSign = 0xC000 // NaN and the infinities
+	if binary.BigEndian.Uint16(data[4:]) >= firstSpecialSign {
+		return false
+	} else if int(binary.BigEndian.Uint16(data[6:])) != max(scale, 0) {
+		return true
+	} else if scale >= 0 || len(data) < 10 {
+		return false
+	}
+	lastWeight := int(int16(binary.BigEndian.Uint16(data[2:]))) - int(binary.BigEndian.Uint16(data)) + 1
+	zeroCount := min(-scale-4*lastWeight, 4) // The last digit must end with these.
+	return zeroCount > 0 && binary.BigEndian.Uint16(data[len(data)-2:])%uint16(math.Pow10(zeroCount)) != 0
+}
+
+// convertsTime takes microseconds, which days and months follow in an interval.
+func (m *Modifier) convertsTime(data []byte) bool {
+	// These are the bits of an interval's fields in the upper half of its modifier.
+	const month, day, hour, minute, second = 1 << 1, 1 << 3, 1 << 10, 1 << 11, 1 << 12
+	microseconds, unit := int64(binary.BigEndian.Uint64(data)), int64(math.Pow10(max(0, 6-int(uint16(m.Value)))))
+	switch fields := m.Value >> 16; {
+	case microseconds == math.MaxInt64 || microseconds == math.MinInt64:
+		return false
+	case m.TypeOID != pgtype.IntervalOID || len(data) < 16 || fields&second != 0:
+	case fields&minute != 0:
+		unit = 60e6
+	case fields&hour != 0:
+		unit = 3600e6
+	default:
+		days, months := binary.BigEndian.Uint32(data[8:]), int32(binary.BigEndian.Uint32(data[12:]))
+		return microseconds != 0 || fields&day == 0 && (days != 0 || fields&month == 0 && months%12 != 0)
+	}
+	return microseconds%unit != 0
+}
+
+// convertsGeometry takes EWKB. PostGIS gives the column's SRID to a value without one, and can turn a point, line or polygon into a collection or back.
+func convertsGeometry(data []byte, modifier int32) bool {
+	const hasSRID, lastSimpleKind = 0x20000000, 7
+	header := binary.BigEndian.Uint32(data[1:])
+	if data[0] == 1 {
+		header = bits.ReverseBytes32(header)
+	}
+	kind := uint8(modifier) >> 2
+	return modifier>>8 != 0 && header&hasSRID == 0 || kind != 0 && kind <= lastSimpleKind && kind != uint8(header)
+}

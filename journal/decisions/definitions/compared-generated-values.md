@@ -1,0 +1,29 @@
+# The log carries the generated values that depend on a writer's session
+
+**Problem.** A store computes stored generated columns. On PostgreSQL 18 a writer's `TimeZone` can redefine `'UTC'`, and after a package update without a restart two sessions have
+different zone files or GEOS. Equal inputs then have different stored values, and [confirmation in a third session](../../bugs/definitions/generated-values-and-libraries.md) accepts one wrongly.
+
+| Option | Verdict |
+|---|---|
+| Refuse such columns | `AT TIME ZONE 'UTC'` is the most common generated time. |
+| Store the primary's values in plain columns | It gives a standby's answer and not a refusal. But pgoutput before 18 has no values, and replicas change between sources, so one table would need both forms. No code could be deleted. |
+| Send the values of every table on the WAL source | A replica of the previous release takes those rows for a wrong schema, and seeds. It would also log every `tsvector`. |
+| Read the stored row from the primary by its key | It can be uncommitted or gone. |
+| Distrust zone files that are newer than the postmaster | It needs a superuser, and each routine update of tzdata would make these tables unreadable until a restart. |
+| Send them for the tables concerned, and compare | Chosen. |
+
+**Design.** The publication that already sent generated columns for keyless tables on 18 now also has the tables whose expression passes a time zone or calls an extension's C function, from version 15 on.
+The WAL decoder sees that membership, and needs no expressions. Replicas accept both layouts, so a table moves there beside its writers and without a copy, also at an upgrade.
+Replicas of the previous release refuse its members.
+
+An insert returns the computed values, because a keyless shadow table can lack an index. An update is read back by its key.
+Evaluating the deparsed expression instead would compute each value twice, and its names can be exchanged meanwhile.
+Copies of a keyless row merge by their inputs, so two with different values are a difference themselves.
+
+**Cost.** These tables lose `COPY` and updates by address, and an update has a second lookup. That was not timed. Only one open transaction can add tables to the publication.
+
+**Cannot be closed by a comparison.** On pgoutput before 18, two sessions with different libraries send identical messages for different stored values. Only refusing every zone and PostGIS would be safe there.
+A table with a generated column whose type the WAL decoder lacks is also sent without its values.
+
+**Test.** `TestGeneratedValueOfAnotherSessionIsNeverRecomputed` has six kinds of write on both sources. The earlier program gave other rows in 11 of the 12 cases.
+A redefined UTC stands for another library: apply cannot tell the causes apart.
