@@ -108,7 +108,16 @@ func TestCloneContinuesAfterACrashAtEachStep(t *testing.T) {
 	c := startCluster(t, clustertest.Options{ConfigureNode: func(node *cluster.NodeConfig) {
 		withArguments(map[cluster.Role]string{cluster.RoleRelay: "--token-file", cluster.RoleReplica: "--relay-token-file"}[node.Role], tokenPath)(node)
 	}, PrimarySettings: map[string]string{"logical_decoding_work_mem": "64kB"}},
-		withArguments("--replica-index", "CREATE INDEX by_amount ON item (amount)", "--segment-rows", "5000", "--parallel-rows", "5000"))
+		func(node *cluster.NodeConfig) {
+			withArguments("--replica-index", "CREATE INDEX by_amount ON item (amount)", "--segment-rows", "5000", "--parallel-rows", "5000")(node)
+			node.Environment = formatCrashPoint(crashpoint.MidCloneSource + ":10")
+		})
+	peer, node := c.Replicas[0], c.addReplica(withArguments("--replica-index", "CREATE INDEX by_label ON item (label)"))
+	pgtest.WaitUntil(t, "the peer has crashed", func() bool { return !peer.IsRunning() })
+	node.Kill() // It would wait only 10 s for the peer of so small a clone.
+	peer.Environment = nil
+	testsupport.RequireNoError(t, errors.Join(peer.KillStore(), peer.Start(), peer.WaitUntilReady(testsupport.NewContext(t))))
+
 	peerStore, bulkWriter := c.ConnectStore(t, 0), c.ConnectPrimary(t)
 	const indexesSQL = "SELECT coalesce(string_agg(indexname, ' '), '') FROM pg_indexes WHERE indexname LIKE 'by%'"
 	pgtest.WaitUntil(t, "the peer has built its index", func() bool { return pgtest.QueryValue[string](t, peerStore, indexesSQL) == "by_amount" })
@@ -117,21 +126,16 @@ func TestCloneContinuesAfterACrashAtEachStep(t *testing.T) {
 		return pgtest.QueryValue[bool](t, peerStore, "SELECT EXISTS (SELECT FROM pg_prepared_xacts)")
 	})
 
-	points := []crashpoint.Point{
+	for _, point := range []crashpoint.Point{
 		crashpoint.MidClone, crashpoint.AfterCloneProgress, crashpoint.BeforeCloneWAL,
 		crashpoint.BeforeCloneMove, crashpoint.AfterCloneMove, crashpoint.AfterCloneRecovery,
-	}
-	node := c.addReplica(func(node *cluster.NodeConfig) {
-		withArguments("--replica-index", "CREATE INDEX by_label ON item (label)")(node)
-		node.Environment = formatCrashPoint(points[0])
-	})
-	for index, point := range points {
-		c.waitForCrash(node, point)
-		if node.Environment = nil; index+1 < len(points) {
-			node.Environment = formatCrashPoint(points[index+1])
-		}
+	} {
+		node.Environment = formatCrashPoint(point)
 		testsupport.RequireNoError(t, errors.Join(node.KillStore(), node.Start()))
+		c.waitForCrash(node, point)
 	}
+	node.Environment = nil
+	testsupport.RequireNoError(t, errors.Join(node.KillStore(), node.Start()))
 	c.AwaitReady(t)
 	if line := c.requireClone(node); !strings.Contains(line, "received_bytes=0 ") || strings.Count(readLog(node), "resumed=true") < 2 {
 		t.Errorf("the clone has repeated its work:\n%s", readLog(node))
@@ -174,7 +178,7 @@ func TestReplicasCloneAcrossMedia(t *testing.T) {
 	}
 }
 
-func TestOtherTablesNeedALogicalSeedAndDamageOnlyTheChangedBlocks(t *testing.T) {
+func TestOtherTablesAndLibrariesNeedALogicalSeedAndDamageOnlyTheChangedBlocks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{}, nil)
 	damaged := c.addReplica(nil)
@@ -207,5 +211,15 @@ func TestOtherTablesNeedALogicalSeedAndDamageOnlyTheChangedBlocks(t *testing.T) 
 	_, sizes, _ := strings.Cut(c.requireClone(damaged), " bytes=")
 	if _, err := fmt.Sscanf(sizes, "%d received_bytes=%d", &totalBytes, &receivedBytes); err != nil || receivedBytes >= totalBytes {
 		t.Errorf("the second clone has used none of the replica's files: bytes=%s", sizes)
+	}
+
+	// Each store has its own cluster_name.
+	pgtest.Exec(t, c.ConnectStore(t, 0), `CREATE OR REPLACE FUNCTION slipstream.describe_libraries() RETURNS jsonb LANGUAGE sql
+		AS $$ SELECT jsonb_build_object('libc', current_setting('cluster_name')) $$`)
+	testsupport.RequireNoError(t, errors.Join(damaged.Stop(), os.RemoveAll(damaged.DataDirectory), damaged.Start()))
+	c.AwaitReady(t)
+	c.CompareTables(t)
+	if refusal := c.GetReplicaStatus(t, 1).CloneRefusal; !strings.Contains(refusal, "its version of libc is") {
+		t.Errorf("the status gives the reason %q for the logical seed, expected the version of libc", refusal)
 	}
 }
