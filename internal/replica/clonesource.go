@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
@@ -42,6 +43,12 @@ func (n *node) getCloneProfile() (clone.Profile, error) {
 		profile.WALSegmentBytes = defaultWALSegmentBytes
 	}
 	return profile, err
+}
+
+func (n *node) isSeeding() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.phase == admin.ReplicaSeeding
 }
 
 // serveClones lets other replicas clone the store while engine runs.

@@ -38,7 +38,11 @@ const (
 	maxRejectedClones = 2
 )
 
-var errCloneLost = errors.New("the clone's files are lost")
+var (
+	errCloneLost = errors.New("the clone's files are lost")
+	// errFirstPeer lets the replicas of a new fleet that wait for the primary clone those that have finished.
+	errFirstPeer = errors.New("a peer has appeared")
+)
 
 // unusableCloneError is a failure that the files of another peer, or a logical seed, need not have.
 type unusableCloneError struct{ error }
@@ -101,6 +105,7 @@ func (s *supervisor) cloneStore(ctx context.Context) (isCloned bool, _ error) {
 func (s *supervisor) abandonClone(receiver *clone.Receiver, reason error) error {
 	s.logger.Info("the seed copies rows instead of files", "reason", reason)
 	s.cloneRefusal.Store(new(reason.Error()))
+	s.hadNoPeer = errors.Is(reason, clone.ErrNoPeer)
 	s.releaseHold()
 	return receiver.Discard()
 }

@@ -161,7 +161,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.relayToken, err = textfile.NewTokenReloader(n.logger, config.RelaySecurity.TokenFile); err != nil {
 		return fmt.Errorf("%w: --relay-token-file: %w", errConfiguration, err)
 	}
-	n.cloneSource.GetToken, n.cloneSource.Logger = n.relayToken.Load, n.logger
+	n.cloneSource.GetToken, n.cloneSource.IsSeeding, n.cloneSource.Logger = n.relayToken.Load, n.isSeeding, n.logger
 	if err := n.openStore(ctx); ctx.Err() != nil && err != nil {
 		return nil
 	} else if err != nil {

@@ -30,6 +30,15 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	s.mutex.Lock()
 	s.seedCount, s.seedReason = s.seedCount+1, s.seedCause.Error()
 	s.mutex.Unlock()
+	if err := s.runSeed(ctx, true); !errors.Is(err, errFirstPeer) {
+		return err
+	}
+	return s.runSeed(ctx, false)
+}
+
+// runSeed returns errFirstPeer, if mayRestart, when the replica had no peer to clone and gets one before a snapshot of the primary.
+func (s *supervisor) runSeed(ctx context.Context, mayRestart bool) error {
+	s.hadNoPeer = false
 	s.releaseHold()
 	if err := s.discardSeed(); err != nil {
 		return err
@@ -46,6 +55,7 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 			return err
 		}
 	}
+	s.hadNoPeer = s.hadNoPeer && mayRestart
 	var result seed.Result
 	if err := s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.fillStore(ctx, partial, &result) }); ctx.Err() != nil {
 		return ctx.Err()
@@ -107,6 +117,10 @@ func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result
 	defer cancel(nil)
 	var heartbeat *seedHeartbeat
 	config.AdmitSnapshot = func(snapshot *scan.Snapshot) error {
+		if isPeer := snapshot.PrimaryStartTime.IsZero(); isPeer && s.hadNoPeer && heartbeat == nil {
+			cancel(errFirstPeer)
+			return errFirstPeer
+		}
 		heartbeat = s.requestSeedHeartbeat(ctx, snapshot, cancel)
 		return checkSameDatabase(snapshot.History, hold.History)
 	}

@@ -53,6 +53,8 @@ type supervisor struct {
 	seedCause error
 	// awaitsSeedTurn is set while the store's last snapshot is still served although seedCause is set.
 	awaitsSeedTurn bool
+	// hadNoPeer is set while a logical seed runs only because there was no replica to clone.
+	hadNoPeer bool
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
 	hold *relay.RetentionHold
 	// handover has the open transactions whose prepared work the next run of apply continues.

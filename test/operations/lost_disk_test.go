@@ -31,7 +31,14 @@ func expectInLog(t *testing.T, node *cluster.Node, text string) {
 
 func TestSeedUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
+	for method, expectedFields := range map[string]string{"auto": "method=clone", "logical": "tables="} {
+		t.Run(method, func(t *testing.T) { checkSeedFromReturningPeer(t, method, expectedFields) })
+	}
+}
+
+func checkSeedFromReturningPeer(t *testing.T, method, expectedFields string) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2, ReplicaArguments: []string{"--seed-method", method}})
 	observer, migration := c.ConnectPrimary(t), c.ConnectPrimary(t)
 	// Every snapshot of the primary waits for open DDL.
 	pgtest.Exec(t, migration, "BEGIN; CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)")
@@ -41,7 +48,7 @@ func TestSeedUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 
 	testsupport.RequireNoError(t, c.Replicas[1].Start())
 	c.AwaitReady(t)
-	expectInLog(t, c.Replicas[0], `msg=seeded source="peer `+c.Replicas[1].ListenAddress)
+	expectInLog(t, c.Replicas[0], `msg=seeded source="peer `+c.Replicas[1].ListenAddress+`" `+expectedFields)
 	pgtest.WaitUntil(t, "the slot and the admission lock are released", func() bool {
 		return !pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL+" OR EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid <> $1)", migration.PgConn().PID())
 	})

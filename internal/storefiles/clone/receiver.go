@@ -37,6 +37,9 @@ const (
 // ErrUnavailable means that a logical seed has to replace the clone.
 var ErrUnavailable = errors.New("no peer's files can be cloned")
 
+// ErrNoPeer is wrapped beside ErrUnavailable if the relays have named no peer.
+var ErrNoPeer = errors.New("no other replica is running")
+
 // Config describes a Receiver.
 type Config struct {
 	// Directory has the progress and the files.
@@ -165,7 +168,7 @@ func (r *Receiver) Fetch(ctx context.Context) (Profile, error) {
 		} else if isWaiting {
 			notify.Sleep(ctx, peerRetryDelay)
 		} else if r.progress.Result == nil {
-			return Profile{}, fmt.Errorf("%w: %s", ErrUnavailable, r.describeFailures())
+			return Profile{}, fmt.Errorf("%w: %w", ErrUnavailable, r.describeFailures())
 		}
 	}
 	r.updateStatus(func() { r.status.Source = "peer " + r.progress.Peer })
@@ -204,7 +207,10 @@ func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
 	return isWaiting, nil
 }
 
-func (r *Receiver) describeFailures() string {
+func (r *Receiver) describeFailures() error {
+	if len(r.failures) == 0 {
+		return ErrNoPeer
+	}
 	var reasons []string
 	for _, peer := range slices.Sorted(maps.Keys(r.failures)) {
 		reasons = append(reasons, fmt.Sprintf("peer %s: %v", peer, r.failures[peer]))
@@ -212,7 +218,7 @@ func (r *Receiver) describeFailures() string {
 	if len(reasons) > maxListedReasons {
 		reasons = append(reasons[:maxListedReasons], fmt.Sprintf("%d further peers", len(reasons)-maxListedReasons))
 	}
-	return cmp.Or(strings.Join(reasons, "; "), "no other replica is running")
+	return errors.New(strings.Join(reasons, "; "))
 }
 
 // fetchFrom returns a *refusal unless the failure is the receiver's own.

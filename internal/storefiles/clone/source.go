@@ -56,7 +56,9 @@ type SourceStore struct {
 // Source serves one clone of a store at a time. The zero value needs GetToken and Logger.
 type Source struct {
 	GetToken func() string
-	Logger   *slog.Logger
+	// IsSeeding, if set, reports that the store is being replaced, so that no receiver waits for it.
+	IsSeeding func() bool
+	Logger    *slog.Logger
 
 	failures errorlog.Limiter
 
@@ -164,6 +166,8 @@ func (s *Source) Serve(ctx context.Context, conn net.Conn, method string, interr
 	}
 	s.mutex.Unlock()
 	switch {
+	case run == nil && s.IsSeeding != nil && s.IsSeeding():
+		err = newRefusal(refusedForGood, "it is seeding")
 	case run == nil:
 		err = errors.New("it is not applying changes")
 	case first.Operation == describe:
