@@ -25,28 +25,38 @@ func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 	if len(rowTypes) == 0 {
 		return nil
 	}
+	refused, err := r.load(ctx, "error <> '' AND (class IN ('function', 'policy') OR class = 'relation' AND definition ->> 'kind' = 'v')")
+	if err != nil {
+		return err
+	}
 	columns, err := r.load(ctx, "class = 'column' AND error <> ''")
 	if err != nil {
 		return err
 	}
 	absent, err := r.load(ctx, "class IN ('type', 'function') AND error <> '' AND store_oid = 0")
 	// A child's column follows its parent's, and a row type can contain another.
-	for isProgressing := true; isProgressing && err == nil; {
-		isProgressing = false
+	for previousCount := 0; previousCount < len(rowTypes) && err == nil; {
+		previousCount = len(rowTypes)
 		for _, o := range absent {
 			usesRowType := slices.ContainsFunc(o.Bindings, func(b description.Binding) bool { return b.IsType && slices.Contains(rowTypes, b.OID) })
 			if err == nil && o.storeOID == 0 && !o.Member && usesRowType {
 				if err = r.retryAbsentObject(ctx, o); o.storeOID != 0 {
-					rowTypes, isProgressing = append(rowTypes, o.OID), true
+					rowTypes = append(rowTypes, o.OID)
 				}
 			}
 		}
 		for _, column := range columns {
 			if err == nil && column.failure != "" && column.Generated == "" && column.previous != nil && slices.Contains(rowTypes, column.Type.OID) {
-				if err = r.retryColumn(ctx, column); column.failure == "" {
-					rowTypes, isProgressing = append(rowTypes, column.parent), true
+				var retypedViews []uint32
+				if retypedViews, err = r.retryColumn(ctx, column); column.failure == "" {
+					rowTypes = append(append(rowTypes, column.parent), retypedViews...)
 				}
 			}
+		}
+		if err == nil {
+			var retypedViews []uint32
+			retypedViews, err = r.retryRefusedUsers(ctx, refused, rowTypes)
+			rowTypes = append(rowTypes, retypedViews...)
 		}
 	}
 	return err
@@ -68,10 +78,11 @@ func (r *reconciler) retryAbsentObject(ctx context.Context, absent *object) erro
 	return err
 }
 
-func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
+// retryColumn returns the result of suspendColumnUsers.
+func (r *reconciler) retryColumn(ctx context.Context, column *object) (retypedViews []uint32, _ error) {
 	relation, err := r.findCreated(ctx, description.ClassRelation, column.parent)
 	if relation == nil || relation.failure != "" || relation.Kind == description.KindView {
-		return err
+		return nil, err
 	}
 	touched := r.touchTable(relation.OID)
 	failure, err := r.attempt(ctx, func() error {
@@ -82,21 +93,25 @@ func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
 		a, err := r.beginColumnAlteration(ctx, relation, column)
 		if err != nil {
 			return err
-		} else if err := a.changeType(ctx, column); err != nil {
+		}
+		if retypedViews, err = r.suspendColumnUsers(ctx, relation, column); err == nil {
+			err = a.changeType(ctx, column)
+		}
+		if err != nil {
 			return pgclient.PrefixFailure("its type was not replicated, and now the replica needs a seed: ", err)
 		}
 		isText, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT atttypid = 'text'::regtype FROM pg_attribute WHERE attrelid = $1 AND attname = $2", relation.storeOID, column.Name)
 		return choose[error](isText, pgclient.UnsupportedError("the column of its parent is not replicated"), err)
 	})
 	if column.setFailure(failure); err != nil || failure != "" || !relation.isTable() {
-		return err
+		return retypedViews, err
 	}
 	touched.hasOutdatedValues = true
 	indexes, err := r.listChildren(ctx, relation.OID, description.ClassIndex)
 	for _, index := range indexes {
 		index.setFailure("")
 	}
-	return err
+	return retypedViews, err
 }
 
 // retryRefusedIndexes leaves each index to reconcileTables whose functions have become pure.

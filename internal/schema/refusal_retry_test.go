@@ -3,7 +3,7 @@ package schema
 import (
 	"testing"
 
-	"slipstream/internal/testsupport"
+	"slipstream/internal/postgres/pgtest"
 )
 
 func TestRefusalOfARowTypeUserEndsWithItsCause(t *testing.T) {
@@ -21,8 +21,39 @@ func TestRefusalOfARowTypeUserEndsWithItsCause(t *testing.T) {
 	p.copyTables()
 	p.checkSameResult("SELECT to_json(history)::text FROM history UNION ALL SELECT to_json(archive)::text FROM archive")
 	p.checkSameResult("SELECT indexdef FROM pg_indexes WHERE tablename = 'other_history' ORDER BY 1")
-	_, err := p.reader.Exec(t.Context(), "TABLE viewed")
-	testsupport.ExpectKnownIssue(t, "A refusal outlasts its cause", "needs a seed", err)
+	p.checkSameResult("SELECT count(*)::text FROM viewed")
+}
+
+func TestUsersOfARefusedColumnAreCreatedAgain(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE ROLE alice; CREATE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+		CREATE TABLE invoice (id int PRIMARY KEY, gross int GENERATED ALWAYS AS (add_tax(id)) STORED); CREATE DOMAIN issued AS invoice;
+		CREATE TABLE history (id int PRIMARY KEY, old_row invoice) PARTITION BY LIST (id); CREATE TABLE other_history PARTITION OF history DEFAULT;
+		INSERT INTO history VALUES (1, (1, 2)), (2, (NULL, NULL)), (3, NULL);
+		CREATE VIEW nullness AS SELECT id, old_row::text IS NULL AS is_null FROM other_history;
+		CREATE VIEW whole AS TABLE history; CREATE VIEW nested AS SELECT old_row FROM whole; CREATE VIEW totals AS SELECT (old_row).gross FROM nested;
+		CREATE VIEW sample AS SELECT (5, 6)::issued AS value; CREATE VIEW sample_id AS SELECT (value).id FROM sample;
+		CREATE FUNCTION count_rows() RETURNS bigint RETURN (SELECT count(old_row) FROM history WHERE old_row::text IS NOT NULL);
+		CREATE POLICY filled ON history USING (old_row::text IS NOT NULL); CREATE POLICY cheap ON history AS RESTRICTIVE USING ((old_row).gross IS DISTINCT FROM 2);
+		ALTER TABLE history ENABLE ROW LEVEL SECURITY; GRANT SELECT ON history, whole TO alice`)
+	p.run("ALTER TABLE history RENAME TO archive")
+	p.run("ALTER TABLE invoice ALTER gross DROP EXPRESSION")
+	p.copyTables()
+	p.checkSameResult("SELECT archive::text FROM archive")
+	p.checkRefused("TABLE nullness", "has yet to describe it again")
+
+	p.must(p.repeatUncheckedDefinitions())
+	p.checkProblemCount(0)
+	p.checkMatch()
+	p.checkTypeReferences()
+	p.checkSameResult("SELECT count_rows()::text")
+	p.exec("SET ROLE alice")
+	pgtest.Exec(t, p.reader, "SET ROLE alice")
+	p.checkSameResult("SELECT archive::text FROM archive")
+	p.exec("RESET ROLE")
+	pgtest.Exec(t, p.reader, "RESET ROLE")
+	p.run("DROP TABLE invoice CASCADE")
+	p.checkMatch()
 }
 
 func TestRefusalOfADomainOverARowTypeEndsWithItsCause(t *testing.T) {

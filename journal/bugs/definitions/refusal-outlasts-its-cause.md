@@ -14,7 +14,9 @@ After a function changes, it checks the expressions of the indexes that were ref
 
 **Cost.** One lookup in a partial index for each such command.
 
-**Open.** PostgreSQL cannot change the type of a column that a view or policy uses. That table stays refused, and the error says that it needs a seed.
+**Second fix.** PostgreSQL cannot change the type of a column that a view, policy or function uses, so such a table still needed a seed. Those objects now become placeholders first, and are marked as unchecked,
+so the primary describes them again with their present names. A view's own `text` column gets its type by a write to `pg_attribute`, which its dependents follow in the same way. Refused objects that name a restored type are
+requested too. `TestUsersOfARefusedColumnAreCreatedAgain` covers it. A table stays refused if another table stores the row type of such a view.
 
 **Failed attempt.** In SQL on a store: replace the view by a stub, change the column's type, and restore the view from the store's definition. That fails for `SELECT *`, because a view's column cannot change its type.
-For `r::text IS NULL` it succeeds with a wrong view: the store has dropped the cast of its `text` placeholder, and `r IS NULL` also holds for a row of nulls. The described text is no alternative, because a rename outdates it. Policies, domains and functions were not tried.
+For `r::text IS NULL` it succeeds with a wrong view: the store has dropped the cast of its `text` placeholder, and `r IS NULL` also holds for a row of nulls. The described text is no alternative, because a rename outdates it.
