@@ -123,3 +123,15 @@ func TestTypeInUseKeepsStoreOIDs(t *testing.T) {
 	p.run("DROP TABLE keyed")
 	p.checkTypeOIDs()
 }
+
+// The refused table rolls back a shared savepoint, so one session creates the others twice, with the same OIDs of their types.
+func TestTypeOIDsAreAssignedAgainAfterRollback(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "")
+	p.exec(`DO $$ BEGIN FOR n IN 1 .. 40 LOOP EXECUTE replace($sql$CREATE TABLE item_# (id int PRIMARY KEY); CREATE VIEW whole_# AS SELECT ROW(#)::item_# AS item, '(1)'::item_# AS one$sql$, '#', n::text);
+		END LOOP; CREATE TABLE refused (id int PRIMARY KEY, origin oid GENERATED ALWAYS AS (tableoid) STORED); END $$`)
+	p.applyJoinedPayloads()
+	p.checkRefused("TABLE refused", "is not replicated")
+	p.checkTypeOIDs()
+	p.checkSameResult("SELECT concat(record_send(whole_1), record_send(whole_40)) FROM whole_1, whole_40")
+}
