@@ -12,7 +12,7 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	config := router.Config{MaxClients: router.DefaultMaxClients, PoolSize: router.DefaultPoolSize, PrimaryPoolSize: router.DefaultPrimaryPoolSize}
+	config := router.Config{MaxClients: router.DefaultMaxClients, PoolSize: router.DefaultPoolSize}
 	readYourWrites := "session"
 	command := &cobra.Command{
 		Use: "router {--relay URL | --replica ADDR} --token-file FILE", GroupID: nodeGroup, Args: cobra.NoArgs,
@@ -39,7 +39,8 @@ func newRouterCommand() *cobra.Command {
 		"how long a client waits for a replica with a free connection")
 	primary := addPrimaryFlags(flags)
 	flags.Lookup("primary").Usage = "`DSN` or addresses of the primary and its standbys; with it the router accepts writes, as each client's own role"
-	flags.Var((*countValue)(&config.PrimaryPoolSize), "primary-pool-size", "maximum number of connections to the primary")
+	flags.Var((*countValue)(&config.PrimaryPoolSize), "primary-pool-size",
+		"maximum number of connections to the primary (default: half of its max_connections)")
 	flags.Var((*countValue)(&config.FallbackLimit), "primary-fallback",
 		"maximum number of reads that run on the primary at once because no replica is fresh enough")
 	addChoiceFlag(flags, &readYourWrites, "read-your-writes", []string{"session", "role"},
@@ -77,7 +78,7 @@ func newRouterCommand() *cobra.Command {
 		if config.PrimaryDSN == "" && (config.FallbackLimit > 0 || config.SharesRoleWrites) {
 			return newUsageError("--primary-fallback and --read-your-writes role need --primary")
 		}
-		if config.PrimaryPoolSize <= config.FallbackLimit {
+		if config.PrimaryPoolSize > 0 && config.PrimaryPoolSize <= config.FallbackLimit {
 			return newUsageError("--primary-pool-size (%d) must exceed --primary-fallback (%d)", config.PrimaryPoolSize, config.FallbackLimit)
 		}
 		ignoreHangups()

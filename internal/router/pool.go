@@ -67,7 +67,7 @@ func (s *server) leavePool(left *pool) {
 
 // connectionSet is the connections to one replica. A slot is the right to have one.
 //
-// Invariant: slotCount <= limit, and no waiter could use or replace an idle connection.
+// Invariant: slotCount <= limit unless setLimit has lowered that, and no waiter could use or replace an idle connection.
 type connectionSet struct {
 	mutex            sync.Mutex
 	limit, slotCount int
@@ -138,7 +138,8 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	case !c.mayOpen:
 	case isPoolFull && len(own.idle) > 0:
 		s.removeIdle(own.idle[0])
-	case s.slotCount >= s.limit && s.idle.Len() > 0:
+	}
+	for c.mayOpen && s.slotCount >= s.limit && s.idle.Len() > 0 {
 		s.removeIdle(s.idle.Front().Value.(*connection))
 	}
 	if c.mayOpen && s.slotCount < s.limit {
@@ -232,6 +233,13 @@ func (s *connectionSet) setParked(c *connection, isParked bool, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setActive(c, !isParked, now)
+}
+
+func (s *connectionSet) setLimit(limit int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.limit = limit
+	s.grantSlots()
 }
 
 func (s *connectionSet) trimPool(p *pool) {

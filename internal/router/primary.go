@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/router/routing"
 )
+
+// initialPrimaryPoolSize applies without Config.PrimaryPoolSize until a login has read max_connections.
+const initialPrimaryPoolSize = 8
 
 // primaryServer is the primary, on whichever of its hosts that is, with the router's connections to it.
 type primaryServer struct {
@@ -48,7 +52,7 @@ func newPrimaryServer(config Config) (*primaryServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--primary: %w", err)
 	}
-	p := &primaryServer{route: newReplica(0, "the primary", config.PrimaryPoolSize)}
+	p := &primaryServer{route: newReplica(0, "the primary", cmp.Or(config.PrimaryPoolSize, initialPrimaryPoolSize))}
 	p.access.FallbackLimit, p.route.connections.isSticky = config.FallbackLimit, true
 	p.route.answering.Store(new(context.Background()))
 	for _, host := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {

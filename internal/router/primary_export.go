@@ -16,8 +16,26 @@ import (
 	"slipstream/internal/pgwire/routerlink"
 )
 
+const (
+	// routineVersionSQL has the first OID of a user's object.
+	routineVersionSQL = `(SELECT pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(xmin::pg_catalog.text::pg_catalog.int8))
+		FROM pg_catalog.pg_proc WHERE oid >= 16384)`
+	hasResourcesSQL = `EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable) OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
+		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
+)
+
+// digestSQL returns one value that shows what a trigger or a view can have changed unseen. It omits the other built-in
+// settings than $names, because pg_settings costs more than most writes. It returns no row if only exportSQL can tell.
+const digestSQL = `SELECT pg_catalog.md5(ROW(ARRAY(SELECT pg_catalog.current_setting(pg_catalog.unnest('{$names}'::pg_catalog.text[]), true)),
+	(SELECT pg_catalog.count(*) FROM pg_catalog.pg_prepared_statement()), ` + routineVersionSQL + `)::pg_catalog.text)
+WHERE pg_catalog.pg_my_temp_schema() = 0 AND NOT (` + hasResourcesSQL + `)`
+
+// resultSettingNames are the built-in settings that can change a result, beside those that a session has assigned.
+var resultSettingNames = slices.Concat(routerlink.ListAnalysisSettingNames(), []string{"bytea_output", "default_text_search_config",
+	"extra_float_digits", "gin_fuzzy_search_limit", "lc_numeric", "lc_time", "quote_all_identifiers", "row_security", "statement_timeout", "xmlbinary"})
+
 // exportSQL returns rows of a kind, a name and a value. $names stands for the settings that pg_settings does not list.
-// The numbers are the OID of pg_namespace and the first OID of a user's object.
+// 2615 is the OID of pg_namespace.
 const exportSQL = `WITH defined AS MATERIALIZED (
 	SELECT pg_catalog.lower(name COLLATE pg_catalog."C") AS name, setting, source FROM pg_catalog.pg_show_all_settings())
 SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(setting, pg_catalog.getdatabaseencoding()), 'hex') FROM (
@@ -25,11 +43,8 @@ SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(setting, pg_catalog.g
 	UNION ALL SELECT 'hidden', name, pg_catalog.current_setting(name, true) FROM pg_catalog.unnest('{$names}'::pg_catalog.text[]) hidden(name)
 		WHERE name <> ALL (ARRAY(SELECT name FROM defined))
 	UNION ALL SELECT 'statement', '', name FROM pg_catalog.pg_prepared_statement()
-	UNION ALL SELECT 'routines', pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(xmin::pg_catalog.text::pg_catalog.int8)), ''
-		FROM pg_catalog.pg_proc WHERE oid >= 16384
-	UNION ALL SELECT 'pin', '', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable)
-		OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
-		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
+	UNION ALL SELECT 'routines', ` + routineVersionSQL + `, ''
+	UNION ALL SELECT 'pin', '', '' WHERE ` + hasResourcesSQL + `
 		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 2615 AND refobjid = pg_catalog.pg_my_temp_schema())
 ) exported(kind, name, setting) WHERE setting IS NOT NULL`
 
@@ -44,7 +59,6 @@ func (s *session) exportState() error {
 		s.releaseHeld()
 		return nil
 	}
-	s.server.metrics.exports.Inc()
 	isPinned, err := s.readBackendState(s.primary.held)
 	if isPrimaryLoss(err) {
 		return explainPrimaryLoss(err, false)
@@ -60,8 +74,20 @@ func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
 			return false, err
 		}
 	}
+	previous := c.backend.digest
+	if c.backend.digest, err = s.readDigest(c); err != nil || previous != "" && previous == c.backend.digest {
+		return false, err
+	}
+	if isPinned, err = s.readFullState(c); err != nil {
+		c.backend.digest = ""
+	}
+	return isPinned, err
+}
+
+func (s *session) readFullState(c *connection) (isPinned bool, err error) {
+	s.server.metrics.exports.Inc()
 	routines, effects := s.server.primary.routines.Load(), &c.backend.effects
-	rows, err := s.queryPrimary(c, s.formatExportQuery(effects, routines))
+	rows, err := s.queryPrimary(c, s.formatStateQuery(exportSQL, c, routines, nil))
 	if err != nil {
 		return false, err
 	}
@@ -70,7 +96,7 @@ func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
 			return false, err
 		}
 		s.server.primary.routines.Store(routines)
-		if rows, err = s.queryPrimary(c, s.formatExportQuery(effects, routines)); err != nil {
+		if rows, err = s.queryPrimary(c, s.formatStateQuery(exportSQL, c, routines, nil)); err != nil {
 			return false, err
 		}
 	}
@@ -99,18 +125,33 @@ func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
 	return isPinned || effects.HasHiddenState, s.exportStatements(c, statementNames)
 }
 
-func (s *session) formatExportQuery(effects *statement.SessionEffects, routines *routineEffects) string {
-	names := slices.AppendSeq(append([]string{"role", "session_authorization"}, gatewaySettingNames...), maps.Keys(effects.PlaceholderNames))
-	if routines != nil {
+// formatStateQuery completes exportSQL or digestSQL with the names of the settings that the session may have, and further ones.
+func (s *session) formatStateQuery(sql string, c *connection, routines *routineEffects, furtherNames []string) string {
+	names := slices.Concat([]string{"role", "session_authorization"}, gatewaySettingNames, furtherNames)
+	if names = slices.AppendSeq(names, maps.Keys(c.backend.effects.PlaceholderNames)); routines != nil {
 		names = append(names, routines.placeholderNames...)
 	}
 	for _, setting := range s.state.settings.Value().Decode() {
-		if setting.IsPlaceholder {
+		if statement.IsPlainSettingName(setting.Name) {
 			names = append(names, setting.Name)
 		}
 	}
 	slices.Sort(names)
-	return strings.Replace(exportSQL, "$names", strings.Join(slices.Compact(names), ","), 1)
+	return strings.Replace(sql, "$names", strings.Join(slices.Compact(names), ","), 1)
+}
+
+// readDigest returns "" if the session's own statements may have assigned a setting, or if it has anything that pins it.
+func (s *session) readDigest(c *connection) (string, error) {
+	routines, effects := s.server.primary.routines.Load(), &c.backend.effects
+	if routines == nil || effects.MayAssign || effects.HasHiddenState || len(c.backend.parsedNames) > 0 ||
+		mayCallAny(effects, routines.volatileNames) || routines.canHideState(effects) {
+		return "", nil
+	}
+	rows, err := s.queryPrimary(c, s.formatStateQuery(digestSQL, c, routines, resultSettingNames))
+	if len(rows) == 0 {
+		return "", err
+	}
+	return rows[0][0], nil
 }
 
 const listStatementsSQL = `SELECT hex_name, from_sql, statement, pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')

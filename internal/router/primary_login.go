@@ -93,25 +93,22 @@ func (s *session) logInToHost(host primaryHost) (_ *connection, err error) {
 	if c.parameters.get("in_hot_standby") == "on" {
 		return nil, errors.New("it is a standby")
 	}
-	if err := s.identifyPrimary(c); err != nil {
-		return nil, err
-	}
-	return c, s.server.fleet.view.Load().states.CheckPrimary(c.backend.origin.History)
+	return c, s.identifyPrimary(c)
 }
 
 const identifySQL = `SELECT system_identifier, (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()),
 	('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int8,
 	(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::int8,
-	'pg_catalog.pg_current_wal_insert_lsn'::pg_catalog.regproc::pg_catalog.oid
+	'pg_catalog.pg_current_wal_insert_lsn'::pg_catalog.regproc::pg_catalog.oid, pg_catalog.current_setting('max_connections')
 	FROM pg_catalog.pg_control_system()`
 
-// identifyPrimary reads what stays constant while a backend lives.
+// identifyPrimary reads what stays constant while a backend lives, and checks that the replicas follow its server.
 func (s *session) identifyPrimary(c *connection) error {
 	rows, err := s.queryPrimary(c, identifySQL)
 	if err != nil {
 		return err
 	}
-	var values [5]int64
+	var values [6]int64
 	for index := range values {
 		if len(rows) != 1 || len(rows[0]) != len(values) {
 			return pgwire.ErrMalformedMessage
@@ -122,6 +119,12 @@ func (s *session) identifyPrimary(c *connection) error {
 	}
 	history := change.History{SystemID: uint64(values[0]), DatabaseOID: uint32(values[1]), Timeline: uint32(values[2])}
 	c.backend.origin, c.backend.positionFunction = routerlink.Point{History: history, StartTime: values[3]}, uint32(values[4])
+	if err := s.server.fleet.view.Load().states.CheckPrimary(history); err != nil {
+		return err
+	}
+	if config := &s.server.config; config.PrimaryPoolSize == 0 {
+		c.replica.connections.setLimit(max(int(values[5])/2, config.FallbackLimit+1))
+	}
 	return nil
 }
 

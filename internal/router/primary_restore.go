@@ -24,6 +24,7 @@ func (s *session) restoreOnPrimary(c *connection) error {
 	} else {
 		c.owner, c.backend.effects, c.backend.parsedNames = s, statement.SessionEffects{}, nil
 		c.state.setSettings(unique.Make(routerlink.Settings("")))
+		c.backend.digest = ""
 		if _, err = s.queryPrimary(c, resetSQL); err == nil {
 			s.addStatementEffects(c, maps.Keys(c.state.statements))
 		}
@@ -47,6 +48,7 @@ func (s *session) assignOnPrimary(c *connection, target routerlink.Settings) err
 	if present := c.state.settings.Value(); present != target {
 		if sql := formatSettingsQuery(present.Decode(), target.Decode()); sql != "" {
 			s.server.metrics.restorations.Inc()
+			c.backend.digest = ""
 			if _, err := s.queryPrimary(c, sql); err != nil {
 				return err
 			}
@@ -149,5 +151,5 @@ func (s *session) addStatementEffects(c *connection, names iter.Seq[string]) {
 			c.backend.effects.AddStatements(getSourceText(definition.Value().Source), s.getDialect())
 		}
 	}
-	c.backend.effects.PreparedNames = nil
+	c.backend.effects.PreparedNames, c.backend.digest = nil, ""
 }

@@ -13,26 +13,28 @@ type routineEffects struct {
 	// version changes with any routine.
 	version          string
 	placeholderNames []string
+	// volatileNames has the routines that are expected to change anything.
+	volatileNames map[string]bool
 	// hidingNames has the routines for which statement.SessionEffects.HasHiddenState holds, and their callers.
 	// alwaysHidesState is set if a trigger can run one.
 	hidingNames      map[string]bool
 	alwaysHidesState bool
 }
 
-// listRoutinesSQL omits the routines in C, and Slipstream's own, which assign settings only for their transaction.
+// listRoutinesSQL omits Slipstream's own, which assign settings only for their transaction.
 const listRoutinesSQL = `SELECT pg_catalog.encode(pg_catalog.convert_to(proname, pg_catalog.getdatabaseencoding()), 'hex'),
-	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', prosrc, pg_catalog.pg_get_function_sqlbody(p.oid)),
-		pg_catalog.getdatabaseencoding()), 'hex'),
-	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype)
+	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END,
+		pg_catalog.pg_get_function_sqlbody(p.oid)), pg_catalog.getdatabaseencoding()), 'hex'),
+	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype), provolatile = 'v'
 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND nspname <> 'slipstream'`
+WHERE p.oid >= 16384 AND nspname <> 'slipstream'`
 
 func (s *session) readRoutines(c *connection, version string) (*routineEffects, error) {
 	rows, err := s.queryPrimary(c, listRoutinesSQL)
 	if err != nil {
 		return nil, err
 	}
-	routines := &routineEffects{version: version, hidingNames: map[string]bool{}}
+	routines := &routineEffects{version: version, volatileNames: map[string]bool{}, hidingNames: map[string]bool{}}
 	placeholderNames, isTrigger, callers := map[string]bool{}, map[string]bool{}, map[string][]string{}
 	var reached []string
 	for _, row := range rows {
@@ -45,7 +47,7 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 		for called := range effects.Calls {
 			callers[called] = append(callers[called], name)
 		}
-		isTrigger[name] = isTrigger[name] || row[2] == "t"
+		isTrigger[name], routines.volatileNames[name] = isTrigger[name] || row[2] == "t", routines.volatileNames[name] || row[3] == "t" || effects.MayAssign
 	}
 	for ; len(reached) > 0; reached = reached[1:] {
 		if name := reached[0]; !routines.hidingNames[name] {
@@ -59,10 +61,14 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 
 // canHideState reports whether statements with effects may have left state through a routine that no export shows.
 func (r *routineEffects) canHideState(effects *statement.SessionEffects) bool {
-	for name := range r.hidingNames {
-		if effects.Calls[name] || effects.HasUnknownCalls {
+	return r.alwaysHidesState || mayCallAny(effects, r.hidingNames)
+}
+
+func mayCallAny(effects *statement.SessionEffects, names map[string]bool) bool {
+	for name := range effects.Calls {
+		if names[name] {
 			return true
 		}
 	}
-	return r.alwaysHidesState
+	return effects.HasUnknownCalls && len(names) > 0
 }

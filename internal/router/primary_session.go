@@ -56,6 +56,8 @@ type primaryBackend struct {
 	effects statement.SessionEffects
 	// parsedNames has the statements that the owner may have prepared since the last export.
 	parsedNames map[string]bool
+	// digest is the result of digestSQL for the connection's recorded state, or empty.
+	digest string
 	// hasPosition is set if the owner's Seen follows its latest span.
 	hasPosition bool
 }

@@ -42,12 +42,11 @@ import (
 
 // Defaults for the zero values of Config.
 const (
-	DefaultListenAddress   = "127.0.0.1:7500"
-	DefaultAdminAddress    = "127.0.0.1:7501"
-	DefaultMaxClients      = 20_000
-	DefaultPrimaryPoolSize = 50
-	DefaultPoolSize        = 200
-	DefaultConnectTimeout  = 5 * time.Second
+	DefaultListenAddress  = "127.0.0.1:7500"
+	DefaultAdminAddress   = "127.0.0.1:7501"
+	DefaultMaxClients     = 20_000
+	DefaultPoolSize       = 200
+	DefaultConnectTimeout = 5 * time.Second
 )
 
 const (
@@ -82,7 +81,8 @@ type Config struct {
 	// ConnectTimeout bounds a request's wait for a replica that serves and has a free connection.
 	ConnectTimeout time.Duration
 	// PrimaryDSN, unless it is empty, names the hosts and the encryption of the primary, to which the router then sends writes.
-	PrimaryDSN      string
+	PrimaryDSN string
+	// PrimaryPoolSize bounds the connections to the primary. Zero is half of its max_connections.
 	PrimaryPoolSize int
 	// FallbackLimit bounds the reads that run on the primary at once because no replica is fresh enough.
 	FallbackLimit int
@@ -176,7 +176,7 @@ func newServer(config Config) (s *server, err error) {
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
 	}
 	s.fleet.publish()
-	if s.config.PrimaryPoolSize = cmp.Or(config.PrimaryPoolSize, DefaultPrimaryPoolSize); config.PrimaryDSN != "" {
+	if config.PrimaryDSN != "" {
 		if s.primary, err = newPrimaryServer(s.config); err != nil {
 			return nil, err
 		}

@@ -89,7 +89,7 @@ func newMetrics() metrics {
 			[]string{"fault", "action"}),
 		openedConnections: newCounter("opened_connections_total", "Logins on replicas and on the primary."),
 		restorations:      newCounter("restorations_total", "Requests that gave a connection the settings or prepared statements of a session."),
-		exports:           newCounter("exports_total", "Reads of a session's state from the primary."),
+		exports:           newCounter("exports_total", "Complete reads of a session's state from the primary."),
 		refusedClients:    newCounter("refused_clients_total", "Clients that exceeded --max-clients."),
 	}
 	for _, action := range []routing.Action{routing.ActionReplay, routing.ActionInterrupt, routing.ActionFail, routing.ActionClose} {

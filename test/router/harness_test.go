@@ -190,10 +190,14 @@ func (f *fleet) useOnly(t *testing.T, index int) {
 }
 
 // countFaults returns the router's counter of a fault and the action that followed it.
-func (f *fleet) countFaults(t *testing.T, fault, action string) (count int) {
+func (f *fleet) countFaults(t *testing.T, fault, action string) int {
+	return f.getMetric(t, fmt.Sprintf("faults_total{action=%q,fault=%q}", action, fault))
+}
+
+func (f *fleet) getMetric(t *testing.T, name string) (count int) {
 	var metrics string
 	testsupport.RequireNoError(t, admin.Call(t.Context(), http.MethodGet, f.Routers[0].AdminURL(), "/metrics", nil, &metrics))
-	_, sample, _ := strings.Cut(metrics, fmt.Sprintf("slipstream_router_faults_total{action=%q,fault=%q} ", action, fault))
+	_, sample, _ := strings.Cut(metrics, "\nslipstream_router_"+name+" ")
 	_, _ = fmt.Sscan(sample, &count)
 	return count
 }

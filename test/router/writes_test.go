@@ -26,6 +26,14 @@ const writeFixture = `
 		'BEGIN RETURN digits::int; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
 	CREATE FUNCTION log_in(tenant text) RETURNS text LANGUAGE sql AS
 		'SELECT add_event(tenant); SELECT set_config(''app.tenant'', tenant, false)';
+	CREATE TABLE setting (name text PRIMARY KEY, value text);
+	GRANT ALL ON setting TO app;
+	CREATE FUNCTION apply_setting() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+		IF NEW.name = 'tenant' THEN PERFORM set_config('app.from_trigger', NEW.value, false);
+		ELSIF NEW.name = 'path' THEN SET search_path = 'from_trigger';
+		ELSE PERFORM pg_advisory_lock(2); END IF;
+		RETURN NEW; END$$;
+	CREATE TRIGGER apply_setting AFTER INSERT ON setting FOR EACH ROW EXECUTE FUNCTION apply_setting();
 	CREATE FUNCTION assign(name text) RETURNS text LANGUAGE sql AS 'SELECT set_config(''computed.'' || name, name, false)';`
 
 // onReplica is a read whose result tells where it has run.
@@ -117,6 +125,25 @@ func testSettingsFollowWrites(t *testing.T, f *fleet) {
 	c.expect("DELETE FROM event", "!42501 I")
 	c.expect("RESET ROLE; SET default_transaction_read_only = on", "I")
 	c.expect("DELETE FROM event", "!25006 default_transaction_read_only=on I")
+	c.expect(onReplica, "t default_transaction_read_only=off I")
+
+	// Consecutive plain writes need no complete export, unless a trigger has changed the session.
+	plain := f.connect(t)
+	for _, test := range []struct{ row, expected string }{
+		{"'tenant', 'south'", `t south "$user", public I`}, {"'path', ''", "t south from_trigger I"}, {"'lock', ''", "f south from_trigger I"},
+	} {
+		var exportCount int
+		for range 3 {
+			exportCount = f.getMetric(t, "exports_total")
+			plain.expect("UPDATE public.counter SET value = 0", "I")
+			plain.expect(onReplica, "t I")
+		}
+		if f.getMetric(t, "exports_total") != exportCount {
+			t.Error("a plain write is followed by a complete export")
+		}
+		plain.query("INSERT INTO public.setting VALUES (" + test.row + ")")
+		plain.expect(onReplica+", current_setting('app.from_trigger'), current_setting('search_path')", test.expected)
+	}
 
 	// The name of this setting is in no text.
 	computed := f.connect(t)

@@ -41,6 +41,8 @@ type SessionEffects struct {
 	HasUnknownCalls bool
 	// HasHiddenState is set if it may assign a parameter of another name, seed the random generator, open a dblink or load a library.
 	HasHiddenState bool
+	// MayAssign is set by a command that can assign a parameter for the session, or that has code of its own.
+	MayAssign bool
 	// HasCopy is set by COPY, and PreparedNames has the statements of PREPARE.
 	HasCopy       bool
 	PreparedNames []string
@@ -55,11 +57,12 @@ func (e *SessionEffects) AddStatements(sql string, dialect Dialect) {
 			e.HasHiddenState = e.HasHiddenState || command.Kind == Refused
 			for _, assignment := range command.Assignments {
 				e.AddSettingName(assignment.Name.Value)
+				e.MayAssign = e.MayAssign || !assignment.IsLocal
 			}
 		case first.isWord("prepare"):
 			e.PreparedNames = append(e.PreparedNames, strings.Clone(lookahead.classify().Name))
 		case first.isWord("do"):
-			for ; !lookahead.current.endsStatement(); lookahead.advance() {
+			for e.MayAssign = true; !lookahead.current.endsStatement(); lookahead.advance() {
 				if code, isDecoded := lookahead.current.decode(); lookahead.current.kind == tokenString {
 					e.HasHiddenState = e.HasHiddenState || !isDecoded
 					e.AddCode(code)
@@ -67,6 +70,7 @@ func (e *SessionEffects) AddStatements(sql string, dialect Dialect) {
 			}
 		default:
 			e.HasCopy, e.HasHiddenState = e.HasCopy || first.isWord("copy"), e.HasHiddenState || first.isWord("load")
+			e.MayAssign = e.MayAssign || first.isWord("discard")
 		}
 		for !s.current.endsStatement() {
 			e.addToken(&s)
@@ -101,12 +105,14 @@ func (e *SessionEffects) addCalls(source string, depth int) {
 // addToken consumes the current token.
 func (e *SessionEffects) addToken(s *Scanner) {
 	called := s.current
+	e.MayAssign = e.MayAssign || called.isWord("pg_settings")
 	if s.advance(); !called.isIdentifier() || !s.current.isSymbol('(') {
 		return
 	}
 	name, _ := called.decode()
 	if name = LowerASCII(name); name == "set_config" {
-		if assigned, isLocal := readSetConfigCall(*s); assigned != "" {
+		assigned, isLocal := readSetConfigCall(*s)
+		if e.MayAssign = e.MayAssign || !isLocal; assigned != "" {
 			e.AddSettingName(assigned)
 		} else if !isLocal {
 			e.HasHiddenState = true

@@ -106,6 +106,9 @@ var analysisSettingNames = []string{"array_nulls", "backslash_quote", "client_en
 	"search_path", "session_authorization", "standard_conforming_strings", "timezone", "timezone_abbreviations", "transform_null_equals",
 	"xmloption"}
 
+// ListAnalysisSettingNames returns the names for which AffectsAnalysis is true.
+func ListAnalysisSettingNames() []string { return slices.Clone(analysisSettingNames) }
+
 // AffectsAnalysis reports whether the setting can change the constants or the names that preparing a statement resolves.
 func (s Setting) AffectsAnalysis() bool { return slices.Contains(analysisSettingNames, s.Name) }
 
