@@ -96,13 +96,17 @@ func (s *session) serveMonitor(adminURL string) {
 	}
 }
 
+func (s *Server) hasPrimaryTypeOIDs() bool {
+	return s.config.Routers.HasPrimaryTypeOIDs != nil && s.config.Routers.HasPrimaryTypeOIDs()
+}
+
 func (s *Server) getRouterStatus() routerlink.Status {
 	published, history := s.config.Publisher.GetStatus(), s.config.Routers.GetHistory()
 	status := routerlink.Status{Revision: routerlink.Revision, DefaultMaxStaleness: s.DefaultMaxStaleness(),
 		Forks: history.Forks, HeartbeatSilence: s.config.Publisher.GetHeartbeatSilence(),
 		SeedID: int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
 		Point: routerlink.Point{History: history.History, Position: published.Position, StartTime: history.StartTime}}
-	status.HasPrimaryTypeOIDs = s.config.Routers.HasPrimaryTypeOIDs != nil && s.config.Routers.HasPrimaryTypeOIDs()
+	status.HasPrimaryTypeOIDs = s.hasPrimaryTypeOIDs()
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness
 	}

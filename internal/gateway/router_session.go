@@ -225,7 +225,7 @@ func (s *session) reportToRouter() {
 		changed := routerlink.StatementChange{Name: name}
 		delete(r.statementsWithoutSource, name)
 		if prepared := s.statements.entries[name]; prepared != nil {
-			changed.Signature, changed.Settings = prepared.signature.GetHash(), prepared.settings
+			changed.Signature, changed.Settings = prepared.signature.GetHash(s.server.hasPrimaryTypeOIDs()), prepared.settings
 			if changed.Source = prepared.source; changed.Source == "" {
 				addToSet(&r.statementsWithoutSource, name)
 			}

@@ -111,6 +111,8 @@ type node struct {
 	cloneRefusal  atomic.Pointer[string]
 	// durablePosition is zero until the store has recovered, and while it seeds.
 	durablePosition atomic.Uint64
+	// localTypesReason is the result of schema.DescribeLocalTypes, or nil before the store has started.
+	localTypesReason atomic.Pointer[string]
 	// estimatedRedoTime is a time.Duration.
 	estimatedRedoTime atomic.Int64
 	// engine and subscription are nil between two runs of apply.
@@ -132,7 +134,6 @@ type node struct {
 	repairReason      string
 	unavailableTables []admin.TableStatus
 	schemaProblems    []string
-	localTypesReason  string
 	isCopyingTables   bool
 	tableCopyError    error
 	// connectionError is set while the store refuses connections for a reason that no restart removes.

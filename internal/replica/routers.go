@@ -26,17 +26,14 @@ func (n *node) newRouterConfig() gateway.RouterConfig {
 func (n *node) refreshLocalTypes(ctx context.Context, conn *pgx.Conn) error {
 	reason, err := schema.DescribeLocalTypes(ctx, conn)
 	if err == nil {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.localTypesReason = reason
+		n.localTypesReason.Store(&reason)
 	}
 	return err
 }
 
 func (n *node) hasPrimaryTypeOIDs() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.localTypesReason == ""
+	reason := n.localTypesReason.Load()
+	return reason != nil && *reason == ""
 }
 
 func (n *node) getLocalPassword(role string) string {

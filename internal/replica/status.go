@@ -66,7 +66,6 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
 	status.SeedCount, status.SeedReason, status.UnavailableTables = n.seedCount, n.seedReason, n.unavailableTables
 	status.SchemaProblems, status.RepairCount, status.RepairReason = n.schemaProblems, n.repairCount, n.repairReason
-	status.LocalTypesReason = n.localTypesReason
 	if n.isCopyingTables {
 		status.TableCopy = new(n.seedProgress.Get())
 	}
@@ -75,6 +74,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	}
 	n.mutex.Unlock()
 	status.DefaultStalenessOverride = n.formatStalenessOverride()
+	if reason := n.localTypesReason.Load(); reason != nil {
+		status.LocalTypesReason = *reason
+	}
 	status.RouterURLs = n.gateway.ListRouterURLs()
 	status.CloneReceiver = n.cloneSource.GetReceiver()
 	if refusal := n.cloneRefusal.Load(); refusal != nil {

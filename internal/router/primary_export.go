@@ -217,7 +217,7 @@ func (s *session) addStatements(c *connection, rows [][]string) error {
 			if descriptions[index].signature.HasUserTypes {
 				s.routing.NoteUserTypes()
 			}
-			if definition.Signature = descriptions[index].signature.GetHash(); descriptions[index].err != nil {
+			if definition.Signature = descriptions[index].signature.GetHash(true); descriptions[index].err != nil {
 				definition.Signature = unmatchedSignature
 			}
 		}

@@ -132,7 +132,7 @@ func (s *session) prepareOnPrimary(c *connection, names []string) (rest []string
 	for index, result := range results {
 		name := names[index]
 		definition := s.findStatement(name).Value()
-		if result.err == nil && (definition.Signature == 0 || definition.Signature == result.signature.GetHash()) {
+		if result.err == nil && (definition.Signature == 0 || routerlink.MatchSignatures(definition.Signature, result.signature.GetHash(true))) {
 			c.state.setStatement(name, definition)
 			continue
 		}

@@ -149,7 +149,7 @@ func (s *session) divertToPrimary(cause error) error {
 func (s *session) keepOnPrimary(name string, restored routerlink.Definition) (isEquivalent bool) {
 	definition := s.state.statements[name].Value()
 	// A gateway does not describe a statement that may write, and the two can record equal settings differently.
-	if restored.Source == definition.Source && (restored.Signature == 0 || restored.Signature == definition.Signature) {
+	if restored.Source == definition.Source && (restored.Signature == 0 || routerlink.MatchSignatures(restored.Signature, definition.Signature)) {
 		return true
 	}
 	s.primary.statements.setStatement(name, definition)

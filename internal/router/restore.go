@@ -93,7 +93,7 @@ func (s *session) restoreState() error {
 				if exists {
 					replacement = restored.Value()
 				}
-				if s.primary == nil || !s.keepOnPrimary(name, replacement) {
+				if !replacement.Matches(s.state.statements[name].Value()) && (s.primary == nil || !s.keepOnPrimary(name, replacement)) {
 					replacement = routerlink.Definition{}
 				}
 				s.state.setStatement(name, replacement)

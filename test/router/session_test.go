@@ -34,7 +34,8 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 		namedTest{"statement types", testStatementKeepsItsTypes}, namedTest{"statement settings", testStatementKeepsItsSettings},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
 		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
-		namedTest{"cached types", testCachedTypes}, namedTest{"local types", testLocalTypesEndSession}, namedTest{"full pool", testFullPool})
+		namedTest{"cached types", testCachedTypes}, namedTest{"replaced type", testStatementNoticesReplacedType},
+		namedTest{"local types", testLocalTypesEndSession}, namedTest{"full pool", testFullPool})
 }
 
 func testSettingsFollow(t *testing.T, f *fleet) {

@@ -39,6 +39,17 @@ func testCachedTypes(t *testing.T, f *fleet) {
 	}
 }
 
+func testStatementNoticesReplacedType(t *testing.T, f *fleet) {
+	f.ExecPrimary(t, "CREATE TYPE size AS (width int)")
+	f.WaitUntilCaughtUp(t)
+	c := f.connect(t)
+	c.prepare("read", "SELECT '(1)'::size")
+	f.ExecPrimary(t, "DROP TYPE size; CREATE TYPE size AS (width real)")
+	f.WaitUntilCaughtUp(t)
+	f.useOnly(t, 1)
+	c.expectExecution("read", "!26000 I")
+}
+
 // testLocalTypesEndSession occupies the primary's next OIDs on replica 1, so that a new type keeps the store's own there.
 func testLocalTypesEndSession(t *testing.T, f *fleet) {
 	var nextOID uint32
@@ -57,9 +68,9 @@ func testLocalTypesEndSession(t *testing.T, f *fleet) {
 	const readTypeSQL = "SELECT typname FROM pg_type WHERE typname = 'color'"
 	caching, other := f.connect(t), f.connect(t)
 	caching.expect(readTypeSQL, "color I")
-	other.expect("SELECT 'red'::color", "red I")
+	other.prepare("read", "SELECT 'red'::color")
 	f.useOnly(t, 1)
-	other.expect("SELECT 'red'::color", "red I")
+	other.expectExecution("read", "red I")
 	if caching.expect("SELECT 'red'::color", "!57P01 closed"); !strings.Contains(caching.lastError, "OIDs of types") {
 		t.Errorf("the error is %q, expected one about OIDs of types", caching.lastError)
 	}

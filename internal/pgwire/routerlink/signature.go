@@ -12,28 +12,50 @@ import (
 // Signature identifies the types of a prepared statement's parameters and results, on any replica. Drivers cache them, and PostgreSQL
 // keeps them fixed. So a router must not replace the statement by one that has the same text but, after a schema change, other types.
 type Signature struct {
-	parameters, results uint64
+	// userParameters and userResults cover the OIDs of the types that are not built in, and the other two the rest.
+	parameters, results, userParameters, userResults uint64
 	// HasUserTypes is set if one of the types is not built in.
 	HasUserTypes bool
 }
 
-// GetHash returns Definition.Signature.
-func (s Signature) GetHash() uint64 { return s.parameters ^ s.results }
+// userTypeBits are the bits of a hash that cover the OIDs of the types that are not built in. They are zero if those are unknown.
+const userTypeBits = 1<<32 - 1
+
+// GetHash returns Definition.Signature. Without hasPrimaryTypeOIDs, all types that are not built in count as one.
+func (s Signature) GetHash(hasPrimaryTypeOIDs bool) uint64 {
+	hash := (s.parameters ^ s.results) &^ userTypeBits
+	if hasPrimaryTypeOIDs && s.HasUserTypes {
+		hash |= (s.userParameters^s.userResults)&userTypeBits | 1
+	}
+	return hash
+}
+
+// MatchSignatures reports whether two results of GetHash can stand for the same types.
+func MatchSignatures(a, b uint64) bool {
+	return a == b || a&^userTypeBits == b&^userTypeBits && min(a&userTypeBits, b&userTypeBits) == 0
+}
+
+// Matches reports whether a client cannot tell other from d.
+func (d Definition) Matches(other Definition) bool {
+	return d.Source == other.Source && d.Settings == other.Settings && MatchSignatures(d.Signature, other.Signature)
+}
 
 // AddResponse takes the responses to a Describe. body may be a prefix.
 func (s *Signature) AddResponse(responseType byte, body []byte) {
 	const originSize, typeLengthSize, modifierSize, formatSize = 6, 2, 4, 2
-	fields, portable := pgwire.FieldReader{Rest: body}, []byte{responseType}
-	appendType := func() { // The OIDs of other types than the built-in ones are each replica's own.
-		typeOID := min(uint32(fields.ReadInt32()), change.FirstUserOID)
-		portable, s.HasUserTypes = binary.BigEndian.AppendUint32(portable, typeOID), s.HasUserTypes || typeOID == change.FirstUserOID
+	fields, portable, userOIDs := pgwire.FieldReader{Rest: body}, []byte{responseType}, []byte{responseType}
+	appendType := func() {
+		typeOID := uint32(fields.ReadInt32())
+		if portable = binary.BigEndian.AppendUint32(portable, min(typeOID, change.FirstUserOID)); typeOID >= change.FirstUserOID {
+			userOIDs, s.HasUserTypes = binary.BigEndian.AppendUint32(userOIDs, typeOID), true
+		}
 	}
 	switch responseType {
 	case 't':
 		for range fields.ReadUint16() {
 			appendType()
 		}
-		s.parameters = xxh3.Hash(portable)
+		s.parameters, s.userParameters = xxh3.Hash(portable), xxh3.Hash(userOIDs)
 	case 'T':
 		for range fields.ReadUint16() {
 			portable = append(portable, fields.ReadCString()...)
@@ -43,6 +65,6 @@ func (s *Signature) AddResponse(responseType byte, body []byte) {
 			portable = append(portable, fields.ReadBytes(modifierSize)...)
 			fields.ReadBytes(formatSize)
 		}
-		s.results = xxh3.Hash(portable)
+		s.results, s.userResults = xxh3.Hash(portable), xxh3.Hash(userOIDs)
 	}
 }
