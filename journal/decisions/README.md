@@ -61,6 +61,7 @@
 - [Representing the schema on the store](definitions/schema-on-the-store.md)
 - [Objects in `pg_catalog`, and edited built-in objects](definitions/schema-system-objects.md)
 - [Table states as a typed state machine](definitions/table-states.md)
+- [A store's types have the primary's OIDs](definitions/type-oids.md)
 - [Generated columns, xml, domain constraints, and what verify compares](definitions/values-and-verify.md)
 
 ## Gateway
