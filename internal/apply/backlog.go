@@ -21,7 +21,7 @@ func (w *serialWriter) recordBacklog(ctx context.Context) (err error) {
 		return nil
 	}
 	w.backlogID, err = w.session.RecordBacklog(ctx, backlog.Record{
-		Progress: backlog.Progress{History: w.engine.history, Position: w.position}, Tables: w.catchUpTables, Selection: w.selection,
+		Progress: backlog.Progress{History: w.history, Position: w.position}, Tables: w.catchUpTables, Selection: w.selection,
 		Rows: slices.Concat(append(slices.Collect(maps.Values(w.deferred.tables)), w.held.blocks)...),
 	})
 	return err

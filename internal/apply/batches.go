@@ -49,6 +49,9 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 		return nil
 	}
 	defer w.clearBatch()
+	if err := e.saveStagedCommits(ctx); err != nil {
+		return err
+	}
 	startTime := time.Now()
 	w.history, w.catalog = e.history, e.shared.Catalog
 	w.twoPhaseDuration -= w.twoPhaseDuration / twoPhaseDecayBatches

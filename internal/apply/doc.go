@@ -10,7 +10,7 @@
 //
 // # Safety: only prefixes of the commit order are visible
 //
-//  1. Only the leader commits, one unit (a batch, a slice or a transaction) at a time, in log order.
+//  1. Apart from the deferred queue, only the leader commits, one unit (a batch, a slice or a transaction) at a time, in log order.
 //     A slice writes a row that an earlier slice also writes only after that one has committed.
 //  2. A unit on several sessions is atomic across a crash: see package commit. An early insert is a row with a key
 //     that no earlier slice of its batch writes. It commits before any slice does, and the store loses commits
@@ -23,6 +23,21 @@
 //     worker holds the lock of each row that it wrote, so a commit that writes such a row first makes it roll back.
 //     No chunk passes a commit that changes the catalog, which could alter its meaning without needing its locks.
 //  7. Readers cannot use a shadow table. A table for which a commit omits rows is unavailable from that commit on, also to older snapshots.
+//
+// # The deferred queue
+//
+// A commit whose schema changes would keep the leader for long, alone or as part of a series, begins a deferral. The leader
+// still commits and publishes every position, but leaves a part of each commit to the deferred queue, which one session applies.
+//
+//  1. During a deferral the queue takes every change of the catalog, and every row of a relation in the deferral's scope. The scope only
+//     grows, and no queued change affects anything outside it (schema.DeferralScope). So the two parts commute, and each keeps its order.
+//  2. A commit's part is recorded before its decision, and applied only afterwards, in the transaction that removes the record.
+//     Recovery discards the records after the latest decision, and applies the others before it publishes.
+//  3. Each snapshot of a deferral has the names of its scope so far, and no statement on it can use one, also after the deferral.
+//     For earlier snapshots, the queue's session calls the barriers that the leader would.
+//  4. The leader's catalog lacks the scope's tables, so batches and workers skip their rows. A stream that changes the catalog is not routed past the first deferred commit.
+//  5. What needs the store whole waits for the deferral's end: a request, GetCommitted, a change of log, and a commit that
+//     is not deferrable or too large. The leader then waits for the queue, so the worst case is that of applying everything itself.
 //
 // # Liveness: every wait is for earlier work, or is broken in favor of committed work
 //
@@ -38,6 +53,9 @@
 //	worker      another lock in the store                    its holder, or the monitor's interrupt
 //	leader      the workers of a committed stream to finish  the workers: every earlier commit is in the store
 //	leader      a lock in the store                          the monitor, which rolls back or ends the holder
+//	leader      the deferred queue, or one of its locks      its session, which needs no further commit
+//	queue       a lock in the store                          the monitor, as for the leader; if the two deadlock, Run ends and recovery applies the queue
+//	request     the end of a deferral                        the leader, once no schema change is queued, or the queue is full
 //
 // Log order is not always a valid order of row access: an insert is logged before its unique
 // check, and an abort can be late or missing. So a worker's progress is speculative. After an

@@ -68,6 +68,9 @@ type Config struct {
 	// OnBacklog, if set, lets a commit leave tables behind, instead of making all others wait for their rows. It must not block.
 	// Apply skips such tables until their catch-up has made them ready, through RunBetweenCommits.
 	OnBacklog func(Backlog)
+	// Deferral, if set, lets the leader leave schema changes to the deferred queue, once they would keep it for more than MaxSchemaWork.
+	Deferral      DeferralPublisher
+	MaxSchemaWork time.Duration
 	// ReplayEnd is the position through which no reader waits for the commits, and no other node may be there to catch up from.
 	ReplayEnd change.Position
 	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
@@ -80,7 +83,7 @@ type Config struct {
 // It also bounds its prepared transactions.
 func CountMaxSessions(maxWorkers, workersPerTransaction int) int {
 	finishingCount := stream.MaxResumeFactor * cmp.Or(workersPerTransaction, maxDefaultWorkersPerTransaction)
-	return cmp.Or(maxWorkers, DefaultMaxWorkers) + finishingCount + batch.MaxSessions + 1
+	return cmp.Or(maxWorkers, DefaultMaxWorkers) + finishingCount + batch.MaxSessions + 2
 }
 
 // Counters accumulate over the Engines that share them.
@@ -100,11 +103,16 @@ type Engine struct {
 	done           chan struct{}
 	// spareSession holds one session, or nil until its first use.
 	spareSession chan Session
+	// deferralStore is nil unless config.Store is one.
+	deferralStore DeferralStore
 
 	// Only the leader uses these.
 	history change.History
 	batch   batchWriter
-	// batchSessions are opened on first use. Each keeps its role, and so its backend's caches.
+	// deferral is nil unless commits are deferred. roundSchemaWork is the time spent on catalog changes since the leader emptied the inbox.
+	deferral        *deferral
+	roundSchemaWork time.Duration
+	// batchSessions are opened on first use, and stored with the mutex. Each keeps its role, and so its backend's caches.
 	batchSessions [batch.MaxSessions]Session
 
 	mutex sync.Mutex
@@ -121,6 +129,9 @@ type Engine struct {
 	idleSessions   []Session
 	unit           unit
 	leaderWait     leaderWait
+	// deferredQueue is nil outside a deferral, and deferredSession before the first one.
+	deferredQueue   *deferredQueue
+	deferredSession Session
 	lockObservations
 }
 
@@ -129,6 +140,7 @@ func New(config Config) *Engine {
 	processorCount := scheduling.GetCount()
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
 	config.BatchInterval = cmp.Or(config.BatchInterval, defaultBatchInterval)
+	config.MaxSchemaWork = cmp.Or(config.MaxSchemaWork, DefaultMaxSchemaWork)
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	limits := stream.Limits{
@@ -160,6 +172,7 @@ func New(config Config) *Engine {
 		workerSessions: map[*stream.Worker]Session{},
 	}
 	engine.leaderWake.L, engine.dispatcherWake.L, engine.interruptDone.L = &engine.mutex, &engine.mutex, &engine.mutex
+	engine.deferralStore, _ = config.Store.(DeferralStore)
 	engine.spareSession <- nil
 	return engine
 }
@@ -200,6 +213,7 @@ func (e *Engine) runUntilError(ctx context.Context, previous *Handover) error {
 		return e.runLeader(ctx)
 	}))
 	e.goroutines.Wait()
+	e.closeDeferredStreams()
 	return context.Cause(ctx)
 }
 

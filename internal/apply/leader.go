@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,17 +35,15 @@ func (e *Engine) runLeader(ctx context.Context) error {
 		e.startGoroutine(func(ctx context.Context) error { return watchdog.NewTaskID().Run(ctx, reader.readLog) })
 	})
 	var commits []queuedCommit
-	var requests []*request
 	var pacer notify.Pacer
 	for {
 		clear(commits)
 		e.mutex.Lock()
-		for len(e.inbox.commits) == 0 && len(e.requests) == 0 && !e.stopped {
+		for len(e.inbox.commits) == 0 && (len(e.requests) == 0 || e.deferral != nil) && !e.deferredQueue.canEnd() && !e.stopped {
 			e.leaderWake.Wait()
 		}
 		isBehind := e.isInboxFull()
 		commits, e.inbox.commits, e.inbox.byteCount = e.inbox.commits, commits[:0], 0
-		requests, e.requests = e.requests, nil
 		e.dispatcherWake.Signal()
 		e.mutex.Unlock()
 		if ctx.Err() != nil {
@@ -53,6 +52,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 
 		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor()))
 		e.batch.hasOutdatedSummaries, e.batch.hasNewEstimates = e.batch.hasNewEstimates, false
+		e.roundSchemaWork = 0
 		for index := range commits {
 			if err := e.addCommit(ctx, &commits[index]); err != nil {
 				return err
@@ -61,11 +61,8 @@ func (e *Engine) runLeader(ctx context.Context) error {
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
-		for _, pending := range requests {
-			pending.result <- pending.run(e.shared.Committed)
-			if err := e.reloadAndPublish(ctx); err != nil {
-				return err
-			}
+		if err := e.serveRequests(ctx); err != nil {
+			return err
 		}
 		if !isBehind {
 			time.Sleep(pacer.GetDelay())
@@ -73,21 +70,54 @@ func (e *Engine) runLeader(ctx context.Context) error {
 	}
 }
 
+// serveRequests ends a deferral that has little left. Requests wait for that, because they need the store whole.
+func (e *Engine) serveRequests(ctx context.Context) (err error) {
+	var requests []*request
+	var endsDeferral bool
+	e.runLocked(func() {
+		if endsDeferral = e.deferredQueue.canEnd(); endsDeferral || e.deferral == nil {
+			requests, e.requests = e.requests, nil
+		}
+	})
+	if endsDeferral {
+		err = e.endDeferral(ctx)
+	}
+	for index := 0; index < len(requests) && err == nil; index++ {
+		requests[index].result <- requests[index].run(e.shared.Committed)
+		err = e.reloadAndPublish(ctx, e.shared.Catalog)
+	}
+	return err
+}
+
 // addCommit adds a transaction to the open batch, or applies it after that batch.
 func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) {
-	// Later transactions cannot join one that changes the catalog: a new enum label, for one, is usable only after its commit.
-	isAlone := next.stream != nil || next.summary.ChangesCatalog
-	if !isAlone {
-		e.refreshSummary(next)
-	}
-	if isAlone || next.startsLog || !e.batch.limits.HasRoom(&e.batch.Batch, next.summary) {
+	// Staged commits belong to the next unit, so the open batch ends first if it has no room for this one.
+	e.refreshSummary(next)
+	if next.startsLog || !e.batch.limits.HasRoom(&e.batch.Batch, next.summary) {
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
 	}
-	switch e.history = next.history; {
+	e.history = next.history
+	mustFlush, err := e.deferCommit(ctx, next)
+	if err != nil {
+		return fmt.Errorf("defer the commit at %s: %w", next.Position, err)
+	}
+	// Later transactions cannot join one that changes the catalog: a new enum label, for one, is usable only after its commit.
+	isAlone := next.stream != nil || next.summary.ChangesCatalog
+	if isAlone {
+		if err := e.flushBatch(ctx); err != nil {
+			return err
+		}
+	}
+	if next.summary.ChangesCatalog {
+		defer func(startTime time.Time) { e.roundSchemaWork += time.Since(startTime) }(time.Now())
+	}
+	switch {
 	case !isAlone:
-		e.batch.AddCommit(next.Commit, next.summary)
+		if e.batch.AddCommit(next.Commit, next.summary); mustFlush {
+			return e.flushBatch(ctx)
+		}
 	case next.stream != nil:
 		err = e.commitStream(ctx, next.stream, next.Position, next.Time)
 	default:
@@ -103,7 +133,7 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 
 // refreshSummary estimates the weight of a queued commit again if the batches since its arrival may have corrected the measurements.
 func (e *Engine) refreshSummary(queued *queuedCommit) {
-	if queued.summary.HasUnmeasuredChanges() || e.batch.hasOutdatedSummaries {
+	if queued.stream == nil && !queued.summary.ChangesCatalog && (queued.summary.HasUnmeasuredChanges() || e.batch.hasOutdatedSummaries) {
 		queued.summary = rowset.Summary{}
 		_ = queued.summary.Add(queued.Changes, e.shared.Catalog) // The dispatcher has decoded them.
 	}
@@ -121,6 +151,16 @@ func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, positi
 
 // commitTransaction commits and publishes one transaction of the primary. sealed is its stream, or nil. After an error that remains for the Handover.
 func (e *Engine) commitTransaction(ctx context.Context, position change.Position, commitTime change.CommitTime, work stream.Result, sealed *stream.Stream) error {
+	var isPendingDeferred bool
+	var err error
+	if sealed != nil {
+		if isPendingDeferred, err = e.deferPending(ctx, position, work.Pending, sealed); isPendingDeferred {
+			work.Pending = nil
+		}
+	}
+	if err = cmp.Or(err, e.saveStagedCommits(ctx)); err != nil {
+		return err
+	}
 	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions))
 	if err != nil {
 		return err
@@ -134,12 +174,12 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	if err := e.callStore("commit a transaction", sessions, func() error {
 		if work.Pending != nil && len(work.PreparedIDs) == 0 {
 			// The deciding transaction has all the locks, so the pending changes can join it and need no record.
-			if err := writer.applyBlocks(ctx, work.Pending); err != nil {
+			if err := writer.applyInLeader(ctx, work.Pending); err != nil {
 				return err
 			}
 			decision.Pending = nil
 		}
-		return commit.Commit(ctx, sessions, decision, writer.applyBlocks)
+		return commit.Commit(ctx, sessions, decision, writer.applyInLeader)
 	}); err != nil {
 		return err
 	}
@@ -151,7 +191,10 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 			e.removeStream(sealed)
 			e.dispatcherWake.Signal()
 		})
-		transaction = sealed.TakeTransaction()
+		if !isPendingDeferred {
+			e.dropShadows(sealed.ListShadowNames())
+			transaction = sealed.TakeTransaction()
+		}
 	}
 	writer.announceBacklog(transaction)
 	e.config.Counters.Transactions.Add(1)
@@ -161,7 +204,11 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 
 // finishUnit publishes a committed unit. A non-nil catalog is the one that the unit leaves behind.
 func (e *Engine) finishUnit(ctx context.Context, position change.Position, catalog rowset.Catalog) error {
+	catalog = e.queueStagedCommits(catalog)
 	e.runLocked(func() {
+		if e.deferral == nil {
+			e.shared.DeferredFrom = 0
+		}
 		if previous := e.shared.Catalog; catalog != nil {
 			e.shared.Catalog = catalog
 			catalog.InvalidateMeasurements()
@@ -183,7 +230,7 @@ func (e *Engine) publishSnapshot(ctx context.Context) error {
 
 // RunBetweenCommits calls run while the store is at the position that run receives, and returns
 // its result. Apply waits meanwhile. It then reloads the catalog and publishes a new snapshot.
-// If ctx ends first, run may still be called.
+// During a deferral the call waits for its end. If ctx ends first, run may still be called.
 func (e *Engine) RunBetweenCommits(ctx context.Context, run func(position change.Position) error) error {
 	pending := &request{run: run, result: make(chan error, 1)}
 	e.mutex.Lock()
@@ -200,14 +247,15 @@ func (e *Engine) RunBetweenCommits(ctx context.Context, run func(position change
 	}
 }
 
-func (e *Engine) reloadAndPublish(ctx context.Context) error {
+// reloadAndPublish keeps the entries of previous that are current.
+func (e *Engine) reloadAndPublish(ctx context.Context, previous rowset.Catalog) error {
 	sessions, err := e.acquireBatchSessions(ctx, 0, 1)
 	if err != nil {
 		return err
 	}
 	var catalog rowset.Catalog
 	if err := e.callStore("load the catalog", sessions, func() (err error) {
-		catalog, err = sessions[0].LoadCatalog(ctx, e.shared.Catalog)
+		catalog, err = sessions[0].LoadCatalog(ctx, previous)
 		return err
 	}); err != nil {
 		return err

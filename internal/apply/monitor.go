@@ -28,6 +28,8 @@ type lockObservations struct {
 	lockWaits []LockWait
 	// terminatedBlocker is the watchdog.Wait.TerminatedBlocker of that wait.
 	terminatedBlocker SessionID
+	// terminatedDeferredBlocker is that of the deferred queue's step.
+	terminatedDeferredBlocker SessionID
 	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
 	needsWorkerLockWaits bool
 	workerLockWaits      []LockWait
@@ -46,6 +48,7 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 	var observedSequence uint64
 	var waitPeriods int
 	blockPeriods := &blockPeriodCounts{bySession: map[SessionID]int{}}
+	var deferredWait deferredLockWait
 	return notify.RepeatPeriodically(ctx, monitorPeriod, func() error {
 		e.mutex.Lock()
 		if e.leaderWait.sequence != observedSequence || e.leaderWait.description == "" {
@@ -64,6 +67,9 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 			if err := e.resolveLockWaits(ctx, observedSequence, epoch, blockPeriods); err != nil {
 				return fmt.Errorf("resolve lock waits: %w", err)
 			}
+		}
+		if err := e.resolveDeferredLockWaits(ctx, &deferredWait); err != nil {
+			return fmt.Errorf("resolve the lock waits of deferred changes: %w", err)
 		}
 		if err := e.reportWorkerLockWaits(ctx); err != nil {
 			return fmt.Errorf("list lock waits: %w", err)
@@ -114,7 +120,11 @@ func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch st
 	if err != nil {
 		return err
 	}
-	holders := e.yieldBlockingWorkers(sequence, epoch, lockWaits)
+	return e.endForeignBlockers(ctx, e.yieldBlockingWorkers(sequence, epoch, lockWaits), blockPeriods)
+}
+
+// endForeignBlockers takes the foreign sessions that block one wait of committed work in the present period.
+func (e *Engine) endForeignBlockers(ctx context.Context, holders []SessionID, blockPeriods *blockPeriodCounts) error {
 	if !slices.Contains(holders, blockPeriods.terminated) {
 		blockPeriods.terminated = 0
 	}
@@ -187,7 +197,7 @@ func (e *Engine) yieldBlockingWorkers(sequence uint64, epoch stream.Epoch, lockW
 			if holder.GetStream() != e.leaderWait.stream {
 				holder.YieldLocks(epoch)
 			}
-		case slices.ContainsFunc(e.idleSessions, func(idle Session) bool { return idle.ID() == wait.Holder }): // It has rolled back since.
+		case e.isOwnSession(wait.Holder): // It has rolled back since, or applies committed work.
 		case !slices.Contains(foreign, wait.Holder):
 			foreign = append(foreign, wait.Holder)
 		}

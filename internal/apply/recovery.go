@@ -70,7 +70,7 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	writer.isCatalogStale = true
 	recovery.ApplyPending = func(ctx context.Context, pending commit.Blocks) error {
 		e.config.Logger.Info("applying the pending changes of a committed transaction", "position", e.shared.Committed)
-		return writer.applyBlocks(ctx, pending)
+		return writer.applyInLeader(ctx, pending)
 	}
 	if e.config.SetUpStore != nil {
 		recovery.BeforePending = func(ctx context.Context) error {
@@ -86,7 +86,19 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	var catalog rowset.Catalog
 	var shadows []string
 	if err := e.callStore(description, sessions, func() (err error) {
+		var deferred []change.DeferredCommit
+		if e.deferralStore != nil && e.config.Deferral != nil {
+			if deferred, err = e.deferralStore.RecoverDeferred(ctx, sessions[0], e.shared.Committed); err != nil {
+				return err
+			} else if len(deferred) > 0 {
+				recovery.KeepableGroups = nil // The deferred changes may need their locks.
+			}
+			defer e.config.Deferral.EndDeferral()
+		}
 		if kept, err = commit.Recover(ctx, recovery); err == nil {
+			err = e.recoverDeferredQueue(ctx, sessions[0], deferred)
+		}
+		if err == nil {
 			catalog, err = sessions[0].LoadCatalog(ctx, previous.catalog)
 		}
 		if err == nil {

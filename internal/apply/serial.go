@@ -53,6 +53,8 @@ type serialWriter struct {
 	table atomic.Pointer[rowset.Table]
 
 	position change.Position
+	history  change.History
+	barrier  change.Barrier
 	held     heldRows
 	deferred deferredRows
 	// catchUpTables have had an action that can leave them behind.
@@ -63,12 +65,18 @@ type serialWriter struct {
 }
 
 func (e *Engine) newSerialWriter(session Session, position change.Position) *serialWriter {
-	return &serialWriter{engine: e, session: session, catalog: e.shared.Catalog, position: position, held: heldRows{tables: map[change.TableID]*rowset.Table{}}}
+	return &serialWriter{engine: e, session: session, catalog: e.shared.Catalog, position: position, history: e.history, barrier: e.config.Publisher.BeginBarrier}
+}
+
+// applyInLeader is applyBlocks for the leader's unit, whose status then describes the writer.
+func (w *serialWriter) applyInLeader(ctx context.Context, blocks commit.Blocks) error {
+	w.engine.runLocked(func() { w.engine.unit.serialWriter = w })
+	return w.applyBlocks(ctx, blocks)
 }
 
 // applyBlocks is a commit.ApplyFunc.
 func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) error {
-	w.engine.runLocked(func() { w.engine.unit.serialWriter = w })
+	w.held.tables = map[change.TableID]*rowset.Table{}
 	w.builder, w.writtenBuilder = &rowset.Builder{}, &rowset.Builder{}
 	w.builder.Reset(w.catalog, rowset.Whole)
 	for block, err := range blocks {
@@ -88,7 +96,6 @@ func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) er
 }
 
 func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) error {
-	barrier := w.engine.config.Publisher.BeginBarrier
 	if next.ChangesCatalog() {
 		if err := w.flushRows(ctx); err != nil {
 			return err
@@ -101,7 +108,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 	if next.Op == change.OpSchema {
 		w.isCatalogStale = true
 		w.table.Store(nil)
-		return w.changeSchema(ctx, next.Payload, barrier)
+		return w.changeSchema(ctx, next.Payload)
 	}
 	if err := w.flushSchemaChanges(ctx); err != nil {
 		return err
@@ -111,7 +118,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 	}
 	table := w.catalog[next.Table]
 	if truncator, canEnd := w.session.(CopyTruncator); table == nil && next.Op == change.OpTruncate && canEnd {
-		hasEnded, err := truncator.EndTruncatedCopy(ctx, next.Table, barrier)
+		hasEnded, err := truncator.EndTruncatedCopy(ctx, next.Table, w.barrier)
 		w.isCatalogStale = hasEnded
 		return err
 	} else if table == nil {
@@ -122,7 +129,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 			w.held.tables[table.ID] = nil
 		}
 		delete(w.deferred.tables, table.ID)
-		return w.session.Truncate(ctx, table, barrier)
+		return w.session.Truncate(ctx, table, w.barrier)
 	} else if table.LacksIndex {
 		w.held.addRow(table, next)
 		return nil
@@ -134,7 +141,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 	return w.builder.Add(next)
 }
 
-func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
+func (w *serialWriter) changeSchema(ctx context.Context, payload []byte) error {
 	if selection, err := backlog.ParseSelection(payload); selection != nil || err != nil {
 		w.selection = selection
 		return err
@@ -157,7 +164,7 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 		if err := w.checkDeferredRows(ctx, payload); err != nil {
 			return err
 		}
-		return w.session.ChangeSchema(ctx, payload, barrier)
+		return w.session.ChangeSchema(ctx, payload, w.barrier)
 	}
 	if action.CatchUpFrom != 0 {
 		if err := w.checkHeldRows(ctx); err != nil {
@@ -176,7 +183,7 @@ func (w *serialWriter) flushSchemaChanges(ctx context.Context) error {
 		return nil
 	}
 	w.queuedPayloads, w.queuedBytes = nil, 0
-	return w.session.(SchemaChangeJoiner).ApplySchemaChanges(ctx, payloads, w.engine.config.Publisher.BeginBarrier)
+	return w.session.(SchemaChangeJoiner).ApplySchemaChanges(ctx, payloads, w.barrier)
 }
 
 func (w *serialWriter) applyAction(ctx context.Context, action change.TableAction) error {
@@ -186,7 +193,7 @@ func (w *serialWriter) applyAction(ctx context.Context, action change.TableActio
 		delete(w.deferred.tables, action.Table)
 	}
 	defer crashpoint.Pass(crashpoint.AfterTableAction)
-	return w.session.ApplyTableAction(ctx, action, w.engine.config.Publisher.BeginBarrier)
+	return w.session.ApplyTableAction(ctx, action, w.barrier)
 }
 
 // startWrite hands the merged rows to the session, once it has written the previous ones.

@@ -16,10 +16,12 @@ func (e *Engine) acquireBatchSessions(ctx context.Context, first, count int) ([]
 		return sessions, nil
 	}
 	return sessions, e.callStore("connect", nil, func() error {
-		return runInParallel(count, func(index int) (err error) {
-			if sessions[index] == nil {
-				sessions[index], err = e.config.Store.Connect(ctx)
+		return runInParallel(count, func(index int) error {
+			if sessions[index] != nil {
+				return nil
 			}
+			opened, err := e.config.Store.Connect(ctx)
+			e.runLocked(func() { sessions[index] = opened })
 			return err
 		})
 	})

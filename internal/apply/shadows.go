@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"slipstream/internal/apply/rowset"
@@ -14,6 +15,9 @@ import (
 
 const dropRetryDelay = time.Second
 
+// errStreamAborted shortens a Route task whose result will be discarded. A withdrawn stream can have hundreds of tables left.
+var errStreamAborted = fmt.Errorf("%w: its stream is aborted", stream.ErrNoShadow)
+
 // sessionPlanner is the stream.Planner of one Route task.
 type sessionPlanner struct {
 	useSession func(use func(context.Context, Session) error) error
@@ -23,6 +27,10 @@ type sessionPlanner struct {
 func (e *Engine) newPlanner(ctx context.Context, task *runningTask) sessionPlanner {
 	return sessionPlanner{
 		useSession: func(use func(context.Context, Session) error) error {
+			var isAborted bool
+			if e.runLocked(func() { isAborted = task.Stream.GetPhase() == stream.Aborted }); isAborted {
+				return errStreamAborted
+			}
 			return e.useSpareSession(ctx, task, func(session Session) error { return use(ctx, session) })
 		},
 		logFailure: func(table change.TableID, err error) {
@@ -36,6 +44,9 @@ func (p sessionPlanner) PreviewSchemaChange(earlier stream.Preview, payload []by
 		preview, effects, err = session.PreviewSchemaChange(ctx, earlier, payload)
 		return err
 	})
+	if errors.Is(err, errStreamAborted) {
+		return earlier, nil, nil
+	}
 	return preview, effects, err
 }
 
@@ -44,7 +55,7 @@ func (p sessionPlanner) CreateShadow(request stream.ShadowRequest) (shadow *rows
 		shadow, err = session.CreateShadow(ctx, request)
 		return err
 	})
-	if errors.Is(err, stream.ErrNoShadow) {
+	if errors.Is(err, stream.ErrNoShadow) && !errors.Is(err, errStreamAborted) {
 		p.logFailure(request.Table, err)
 	}
 	crashpoint.Pass(crashpoint.AfterShadowCreation)

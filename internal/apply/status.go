@@ -30,6 +30,8 @@ type unit struct {
 	stream      *stream.Stream
 	commits     []batch.Commit
 	changeCount int
+	// endsDeferral is set instead while the leader waits for the deferred queue.
+	endsDeferral bool
 	// serialWriter is set once the unit's pending changes are being applied.
 	serialWriter *serialWriter
 }
@@ -60,6 +62,10 @@ func (e *Engine) GetStatus() Status {
 		sessions, _ := e.listAwaitedWork()
 		status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("leader -> store sessions %v: %s", sessions, wait.description))
 	}
+	if q := e.deferredQueue; q != nil {
+		status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("deferred queue -> store sessions %v: apply %d commits after %s, of which %d change the catalog",
+			e.appendDeferredSession(nil), len(q.commits), q.completePosition, q.catalogCommitCount))
+	}
 	for _, described := range e.streams {
 		status.Streams = append(status.Streams, described.GetStatus())
 		for index, worker := range described.ListWorkers() {
@@ -76,10 +82,13 @@ func (e *Engine) GetStatus() Status {
 	return status
 }
 
-// GetCommitted returns the position of the latest commit in the store.
+// GetCommitted returns the position through which the store has all commits whole. During a deferral it is behind that of the published snapshot.
 func (e *Engine) GetCommitted() change.Position {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.deferredQueue != nil {
+		return e.deferredQueue.completePosition
+	}
 	return e.shared.Committed
 }
 
@@ -88,6 +97,8 @@ func (e *Engine) describeUnit() string {
 	u := &e.unit
 	if u.position == 0 {
 		return ""
+	} else if u.endsDeferral {
+		return fmt.Sprintf("the commits after %s have waited for %s so far: the store is applying deferred schema changes", u.position, time.Since(u.startTime).Round(time.Millisecond))
 	}
 	var subject, reason, table string
 	if u.stream != nil {

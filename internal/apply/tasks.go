@@ -64,6 +64,7 @@ func (e *Engine) scheduleStream(scheduled *stream.Stream) {
 	}
 	if scheduled.GetPhase() == stream.Aborted {
 		e.removeStream(scheduled)
+		e.dropShadows(scheduled.ListShadowNames())
 		e.goroutines.Go(scheduled.Close)
 	} else {
 		e.leaderWake.Signal()
@@ -73,7 +74,6 @@ func (e *Engine) scheduleStream(scheduled *stream.Stream) {
 // removeStream requires the mutex.
 func (e *Engine) removeStream(removed *stream.Stream) {
 	e.streams = slices.DeleteFunc(e.streams, func(other *stream.Stream) bool { return other == removed })
-	e.dropShadows(removed.ListShadowNames())
 }
 
 // runTask leaves the task unfinished if it fails, other than by a statement of a step. The Engine then ends.

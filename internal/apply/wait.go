@@ -15,10 +15,12 @@ type leaderWait struct {
 	stream      *stream.Stream
 	// sequence changes with each wait, and progress also with each task of the awaited stream.
 	sequence, progress uint64
+	// isForDeferredQueue is set while it waits for the end of that queue.
+	isForDeferredQueue bool
 }
 
 func (w *leaderWait) replace(description string, sessions []Session, awaited *stream.Stream) {
-	*w = leaderWait{description, sessions, awaited, w.sequence + 1, w.progress + 1}
+	*w = leaderWait{description, sessions, awaited, w.sequence + 1, w.progress + 1, false}
 }
 
 // listAwaitedWork returns the sessions and the tasks whose progress the leader waits for. It requires the mutex.

@@ -53,11 +53,20 @@ func (e watchdogSubject) ObserveWaits() (observation watchdog.Observation) {
 	if wait := &e.leaderWait; wait.description != "" {
 		e.limitAwaitedRowWork()
 		sessions, tasks := e.listAwaitedWork()
+		if q := e.deferredQueue; q != nil && (wait.isForDeferredQueue || e.isBlockedByDeferredQueue()) {
+			tasks = append(tasks, q.task)
+			sessions = e.appendDeferredSession(sessions)
+		}
 		observation.RequiredSessions = slices.Clone(sessions)
 		observation.Waits = append(observation.Waits, watchdog.Wait{
 			Task: e.leaderTask, Description: wait.description, Progress: wait.progress, AwaitedTasks: tasks, Sessions: sessions,
 			TerminatedBlocker: e.terminatedBlocker,
 		})
+	}
+	if q := e.deferredQueue; q != nil && q.stepCount%2 == 1 {
+		observation.RequiredSessions = e.appendDeferredSession(observation.RequiredSessions)
+		observation.Waits = append(observation.Waits, watchdog.Wait{Task: q.task, Description: "apply deferred changes", Progress: q.stepCount,
+			Sessions: e.appendDeferredSession(nil), TerminatedBlocker: e.terminatedDeferredBlocker})
 	}
 	for _, session := range e.workerSessions {
 		observation.RequiredSessions = append(observation.RequiredSessions, session.ID())

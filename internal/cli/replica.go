@@ -40,6 +40,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
 	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions (default 256)")
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")
+	flags.DurationVar(&config.MaxSchemaWork, "max-schema-work", apply.DefaultMaxSchemaWork, "expected duration of schema changes above which only their own tables wait for them")
 	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
 	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of a large transaction after which its work is saved against a crash of the store, at the cost of applying it again if it writes a row twice; 0 saves it only when the watchdog suspects a hang")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")

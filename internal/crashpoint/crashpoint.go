@@ -38,6 +38,13 @@ const (
 	AfterBacklogPiece Point = "after-backlog-piece"
 )
 
+// The steps of the deferred queue.
+const (
+	AfterDeferredSave    Point = "after-deferred-save"
+	BeforeDeferredCommit Point = "before-deferred-commit"
+	AfterDeferredCommit  Point = "after-deferred-commit"
+)
+
 // The steps of a store in memory: writing its base image, restoring that, and replacing its data directory.
 const (
 	MidImage          Point = "mid-image"

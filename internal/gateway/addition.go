@@ -166,17 +166,26 @@ func (s *session) hidesAssignments(query *statement.Statement) bool {
 	return query.Command == statement.CommandDo || query.HidesNames || s.definitionIndex.getEffects(otherWords)&changesSettings != 0
 }
 
+// canUseSchema reports whether a statement with words can use the names of a change.VisibilityChange with this Schema.
+func (s *session) canUseSchema(schema string, graph definitionGraph, words []statement.TokenHash) bool {
+	r, word := &s.login.resolution, getNameWord(schema)
+	if schema == "" || r.hasUnknownSchemas || r.schemaWords[word] {
+		return true
+	}
+	for _, value := range s.login.parameters {
+		if slices.Contains(statement.AppendWords(nil, value), word) {
+			return true
+		}
+	}
+	return graph.canReach(words, map[statement.TokenHash]bool{word: true})
+}
+
 // addReachableAdditions adds to the block's changed names those of the additions that apply to the session and to queries with words.
 func (s *session) addReachableAdditions(current *block, graph definitionGraph, words []statement.TokenHash) {
 	if len(current.additions) == 0 {
 		return
 	}
-	r := &s.login.resolution
-	var loginWords []statement.TokenHash
-	for _, value := range s.login.parameters {
-		loginWords = statement.AppendWords(loginWords, value)
-	}
-	canUseSchema := map[string]bool{"": true}
+	canUseSchema := map[string]bool{}
 	wordsWithCursors := slices.AppendSeq(slices.Clone(words), maps.Keys(current.cursorWords))
 	hasPrivilegeCall := sync.OnceValue(func() bool {
 		return graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.PrivilegeCallToken: true})
@@ -209,9 +218,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 			}
 		}
 		if _, isKnown := canUseSchema[added.Schema]; !isKnown {
-			word := getNameWord(added.Schema)
-			canUseSchema[added.Schema] = r.hasUnknownSchemas || r.schemaWords[word] || slices.Contains(loginWords, word) ||
-				current.latestEffects&computesSQL != 0 || graph.canReach(words, map[statement.TokenHash]bool{word: true})
+			canUseSchema[added.Schema] = current.latestEffects&computesSQL != 0 || s.canUseSchema(added.Schema, graph, words)
 		}
 		if !canUseSchema[added.Schema] {
 			return false

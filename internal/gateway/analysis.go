@@ -74,7 +74,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 		return
 	}
 	requirements := s.waitForDefinitions()
-	if s.hasError || !s.ensureBlock() {
+	if s.waitForDeferredDefinitions(&prepared.Statement); s.hasError || !s.ensureBlock() {
 		return
 	}
 	current, b := s.block.Load(), &s.backend

@@ -98,7 +98,7 @@ func (s *session) finishLogin() bool {
 // fireLoginTriggers accepts any published snapshot, because a client must be able to log in to a stale replica.
 func (s *session) fireLoginTriggers() bool {
 	const sql = "SELECT slipstream.fire_login_triggers() WHERE slipstream.current_setting('event_triggers', false)::boolean"
-	s.beginRead(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.requirement.WaitTimeout})
+	s.beginRead(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.requirement.WaitTimeout}, nil)
 	if !s.hasError && s.prepareQuery(&statement.Statement{Words: statement.AppendWords(nil, sql)}) {
 		s.backend.queueCommand(command{sql: sql}, responseCollect)
 		s.drain()

@@ -126,7 +126,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	}
 	switch current := s.block.Load(); {
 	case current == nil || current.lease == nil:
-		s.beginRead(requirement)
+		s.beginRead(requirement, next)
 	case !current.isRetained:
 		s.checkLaterRequirement(current)
 		s.queueRoleCheck()
@@ -135,7 +135,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 		s.server.metrics.reusedSnapshots.Inc()
 		s.beginAttempt(nil)
 	default:
-		s.beginRead(requirement)
+		s.beginRead(requirement, next)
 	}
 	return !s.hasError && s.prepareQuery(next)
 }
@@ -245,30 +245,46 @@ func (s *session) noteRefusal(err error) *pgwire.Error {
 }
 
 // beginRead replaces the current block with one on the newest snapshot that meets requirement.
-func (s *session) beginRead(requirement snapshot.FreshnessRequirement) {
+// query is nil, or the first one of the block.
+func (s *session) beginRead(requirement snapshot.FreshnessRequirement, query *statement.Statement) {
 	// Earlier requests go first: they could fail, or delay the import until its exporter has ended.
 	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {
 		return
 	}
 	s.getStatementStart()
 	requirement.WaitTimeout -= s.waitedTime
+	next := s.acquireBlock(requirement)
+	for next != nil && s.waitForDeferredTables(next.lease, query) {
+		next = s.acquireBlock(requirement)
+	}
+	if next == nil {
+		return
+	}
+	prologue := s.transaction.prologue
+	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
+		s.beginAttempt(prologue)
+	}
+}
+
+// acquireBlock returns a block with a lease that meets requirement, or nil if the group has failed.
+func (s *session) acquireBlock(requirement snapshot.FreshnessRequirement) *block {
+	if s.hasError {
+		return nil
+	}
 	next := &block{session: s}
 	if next.lease = s.server.config.Publisher.TryAcquire(requirement, next); next.lease == nil {
 		if s.releaseLocks(); s.hasError {
-			return
+			return nil
 		}
 		if err := s.runWait(func(ctx context.Context) (err error) {
 			next.lease, err = s.server.config.Publisher.Acquire(ctx, requirement, next)
 			return err
 		}); err != nil {
 			s.fail(s.noteRefusal(err))
-			return
+			return nil
 		}
 	}
-	prologue := s.transaction.prologue
-	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
-		s.beginAttempt(prologue)
-	}
+	return next
 }
 
 // beginAttempt follows the choice of the transaction's snapshot.

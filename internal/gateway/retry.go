@@ -161,7 +161,7 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 	if previous.lease == nil {
 		s.ensureBlock()
 	} else if s.confirmMinPosition(&requirement) {
-		s.beginRead(requirement)
+		s.beginRead(requirement, nil)
 	}
 	if s.hasError {
 		return false
@@ -177,6 +177,7 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 	if current.effects |= found; s.hasError || hasGainedEffects && !s.addGainedEffects(query, found) {
 		return s.check(errChangedDefinition)
 	}
+	s.checkDeferredNames(true)
 	return true
 }
 

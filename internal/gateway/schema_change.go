@@ -105,6 +105,7 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 	current.readsDefinitions = current.latestEffects&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
 	current.hasDifferentQueries = current.hasDifferentQueries || current.hasQuery && current.identifierHash != query.IdentifierHash
 	current.latestWords, current.identifierHash, current.hasQuery, current.areNamesChecked = query.Words, query.IdentifierHash, true, false
+	s.checkDeferredNames(false)
 }
 
 func (u *nameUsage) addCursorWords(words []statement.TokenHash) {
@@ -241,7 +242,12 @@ func (s *session) resolveConflict() bool {
 		timeout, delay = requirement.WaitTimeout, copyPollInterval
 	}
 	remaining := timeout - time.Since(t.firstConflictAt)
+	isDeferred := s.block.Load().getInterruption() == errDeferredChanges
 	waitForSnapshot := func(ctx context.Context) error {
+		if isDeferred {
+			s.server.config.Publisher.WaitForDeferredChanges(ctx, outdated.GetDeferredNames(), remaining)
+			return context.Cause(ctx)
+		}
 		select {
 		case <-time.After(min(delay, remaining)):
 			outdated.WaitUntilSuperseded(ctx, remaining-delay) // After a timeout the last attempt gives the error.

@@ -16,6 +16,7 @@ func (s *session) needsNoSnapshot(next *statement.Statement) bool {
 func (s *session) prepareWithoutSnapshot(next *statement.Statement) bool {
 	if next.Command == statement.CommandPrepare && s.backend.requirements == nil {
 		s.backend.requirements = s.waitForDefinitions()
+		s.waitForDeferredDefinitions(next)
 	}
 	return !s.hasError && s.ensureBlock()
 }

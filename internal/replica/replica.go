@@ -71,6 +71,8 @@ type Config struct {
 	ParallelRows, SegmentRows int
 	// CopySnapshotAge is seed.Config.MaxSnapshotAge.
 	CopySnapshotAge time.Duration
+	// MaxSchemaWork is that of apply.Config.
+	MaxSchemaWork time.Duration
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Medium        storefiles.Config

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 )
@@ -49,19 +51,28 @@ SELECT jsonb_build_object('isDeparsed', audit -> 'isDeparsed', 'entries', ARRAY(
 		WHERE class = e ->> 'class' AND oid = (e -> 'oid')::bigint::oid AND sub = (e -> 'sub')::bigint), false)))::text
 FROM CAST($1::text AS jsonb) audit`
 
+// auditDifferences is the result of removeMatchingEntriesSQL.
+type auditDifferences struct {
+	// With IsDeparsed, Entries have the names that the text of an altered function or policy uses.
+	Entries    []description.Entry
+	IsDeparsed bool
+}
+
+// listAuditDifferences takes an entry of ClassAudit.
+func listAuditDifferences(ctx context.Context, store *pgx.Conn, e *description.Entry) (audit auditDifferences, _ error) {
+	encoded, err := pgclient.QueryValue[[]byte](ctx, store, removeMatchingEntriesSQL, string(e.Definition.Encode()))
+	err = cmp.Or(err, description.DecodeJSON(encoded, &audit))
+	return audit, err
+}
+
 // checkAudit takes an entry of ClassAudit.
 func (r *reconciler) checkAudit(ctx context.Context, e *description.Entry) error {
 	state, err := readAuditState(ctx, r.conn)
 	if err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
-	var audit struct {
-		// With IsDeparsed, Entries have the names that the text of an altered function or policy uses.
-		Entries    []description.Entry
-		IsDeparsed bool
-	}
-	encoded, err := pgclient.QueryValue[[]byte](ctx, r.conn, removeMatchingEntriesSQL, string(e.Definition.Encode()))
-	if err = cmp.Or(err, description.DecodeJSON(encoded, &audit)); err != nil {
+	audit, err := listAuditDifferences(ctx, r.conn, e)
+	if err != nil {
 		return err
 	}
 	if err := r.loadDescribed(ctx, audit.Entries); err != nil {
@@ -204,26 +215,33 @@ func containsFields(stored, observed description.Fields) bool {
 // partClasses maps the names of inventories to their classes. A replica of release bbbd2b3 would drop the unlisted objects of a class's own name.
 var partClasses = map[description.Class]description.Class{"indexes": description.ClassIndex, "comments": description.ClassComment}
 
+// inventory is the definition of an entry of ClassInventory.
+type inventory struct {
+	ListedClass description.Class
+	Keys        []int64
+}
+
+func (c *catalog) loadUnlisted(ctx context.Context, listed inventory) ([]*object, error) {
+	// A removed comment keeps its description, and constraintListSub is no comment.
+	return c.load(ctx, `class = $1 AND (oid, sub) IN (
+		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')
+		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`,
+		cmp.Or(partClasses[listed.ListedClass], listed.ListedClass), listed.Keys)
+}
+
 // checkInventory takes an entry of ClassInventory, and drops the objects that it does not list.
 func (r *reconciler) checkInventory(ctx context.Context, e *description.Entry) error {
-	var inventory struct {
-		ListedClass description.Class
-		Keys        []int64
-	}
-	if err := description.DecodeJSON(e.Definition.Encode(), &inventory); err != nil {
+	var listed inventory
+	if err := description.DecodeJSON(e.Definition.Encode(), &listed); err != nil {
 		return err
 	}
 	if state, err := readAuditState(ctx, r.conn); err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
-	if inventory.ListedClass == constraintListsClass {
-		return r.checkConstraintLists(ctx, inventory.Keys)
+	if listed.ListedClass == constraintListsClass {
+		return r.checkConstraintLists(ctx, listed.Keys)
 	}
-	// A removed comment keeps its description, and constraintListSub is no comment.
-	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
-		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384 AND sub >= 0 AND (class <> 'comment' OR definition ->> 'text' <> '')
-		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`,
-		cmp.Or(partClasses[inventory.ListedClass], inventory.ListedClass), inventory.Keys)
+	unlisted, err := r.loadUnlisted(ctx, listed)
 	if err != nil {
 		return err
 	}

@@ -22,26 +22,46 @@ type SnapshotControl interface {
 	Resume()
 }
 
+// captureEvent is an entry of ClassUncaptured or ClassCaptured.
+type captureEvent struct {
+	Scope capture.Scope
+	// IsComplete is set if the capture includes every earlier commit.
+	IsComplete   bool
+	isUncaptured bool
+	xid          uint32
+}
+
+func decodeCaptureEvent(e *description.Entry) (captureEvent, error) {
+	event := captureEvent{isUncaptured: e.Class == description.ClassUncaptured, xid: e.OID}
+	err := description.DecodeJSON(e.Definition.Encode(), &event)
+	return event, err
+}
+
+// apply updates an auditState.UncapturedXIDs, and suspends or resumes snapshots.
+func (c captureEvent) apply(uncapturedXIDs map[capture.Scope]uint32, snapshots SnapshotControl) {
+	if c.isUncaptured {
+		uncapturedXIDs[c.Scope] = c.xid
+		snapshots.Suspend(c.Scope == capture.ScopeAccess)
+	} else if c.IsComplete || uncapturedXIDs[c.Scope] == c.xid {
+		delete(uncapturedXIDs, c.Scope)
+	}
+	if len(uncapturedXIDs) == 0 {
+		snapshots.Resume()
+	}
+}
+
 // recordUncapturedCommit takes an entry of ClassUncaptured or ClassCaptured, whose OID is the transaction's ID.
 func (r *reconciler) recordUncapturedCommit(ctx context.Context, e *description.Entry) error {
-	var commit struct {
-		Scope capture.Scope
-		// IsComplete is set if the capture includes every earlier commit.
-		IsComplete bool
-	}
-	if err := description.DecodeJSON(e.Definition.Encode(), &commit); err != nil || r.options.Snapshots == nil {
+	event, err := decodeCaptureEvent(e)
+	if err != nil || r.options.Snapshots == nil {
 		return err
 	}
-	if e.Class == description.ClassUncaptured {
-		r.options.Snapshots.Suspend(commit.Scope == capture.ScopeAccess)
+	uncapturedXIDs, err := pgclient.QueryValue[map[capture.Scope]uint32](ctx, r.conn, "SELECT uncaptured_xids FROM slipstream.audit_state FOR UPDATE")
+	if err != nil {
+		return err
 	}
-	isCaptured, err := pgclient.QueryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
-		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN $4 OR uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
-		FROM jsonb_build_object($2::text, $3::bigint) commit)
-		RETURNING uncaptured_xids = '{}'`, e.Class == description.ClassUncaptured, commit.Scope, e.OID, commit.IsComplete)
-	if isCaptured {
-		r.options.Snapshots.Resume()
-	}
+	event.apply(uncapturedXIDs, r.options.Snapshots)
+	_, err = r.conn.Exec(ctx, "UPDATE slipstream.audit_state SET uncaptured_xids = $1", uncapturedXIDs)
 	return err
 }
 

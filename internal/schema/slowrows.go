@@ -15,9 +15,9 @@ import (
 var ErrSlowRows = errors.New("writing the table's rows exceeded the limit of CPU time inside a commit")
 
 // suspendSlowTable lets a table catch up from the store's position, and reports whether it can. It is copied
-// instead if the commit at that position has pending changes, which it would miss.
+// instead if the commit at that position has pending changes, or any commit deferred ones, which it would miss.
 func (s session) suspendSlowTable(ctx context.Context, id change.TableID, position change.Position) (canCatchUp bool, err error) {
-	hasPendingChanges, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT EXISTS (SELECT FROM slipstream.pending)")
+	hasPendingChanges, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT EXISTS (SELECT FROM slipstream.pending) OR EXISTS (SELECT FROM slipstream.deferred_change)")
 	if err != nil {
 		return false, err
 	}

@@ -51,6 +51,7 @@ type exportedSnapshot struct {
 	// catalogVersion is the result of Config.CatalogVersionQuery.
 	catalogVersion string
 	lastBarrier    *barrierRecord
+	deferredNames  *DeferredNames
 	exporter       *exporter
 }
 

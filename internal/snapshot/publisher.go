@@ -99,6 +99,9 @@ type Publisher struct {
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
 	suspension      suspension
+	// deferredNames are those of the next snapshot.
+	deferredNames *DeferredNames
+	deferralCount uint64
 	// revocations are those since the newest snapshot of which leases have not learned.
 	revocations []change.VisibilityChange
 	// catalogHistory holds the last freshAsOf of each superseded catalog revision, as a ring buffer.
@@ -156,12 +159,13 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 	if p.withdrawalCount != withdrawalCount {
 		return errors.New("snapshots were withdrawn during the export: " + previous.reason)
 	}
-	if previous.snapshot == nil || previous.snapshot.catalogVersion != exported.catalogVersion {
+	if previous.snapshot == nil || previous.snapshot.catalogVersion != exported.catalogVersion || previous.snapshot.deferredNames != p.deferredNames {
 		p.catalogHistory[p.catalogRevision.Load()%catalogHistorySize] = previous.freshAsOf
 		p.catalogRevision.Add(1)
 	}
-	exported.lastBarrier, p.revocations = p.lastBarrier, nil
+	exported.lastBarrier, exported.deferredNames, p.revocations = p.lastBarrier, p.deferredNames, nil
 	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
+	next.hasBarrier = previous.hasBarrier && p.deferredNames != nil
 	if previous.snapshot == nil || position < previous.position {
 		// Earlier confirmations may refer to another history of the primary.
 		next.freshAsOf, next.confirmed = 0, confirmation{}

@@ -76,6 +76,8 @@ type session struct {
 	// changedTables are those whose definitions the session may have changed since its last LoadCatalog.
 	changedTables   []change.TableID
 	appliedRowCount int
+	// isDeferred is set on the session of the deferred queue.
+	isDeferred bool
 	// duplicateGroups are those of the present transaction, by a hash of their table and value.
 	duplicateGroups map[uint64]*duplicateGroup
 }
@@ -289,7 +291,7 @@ func (s *session) ApplySchemaChanges(ctx context.Context, payloads [][]byte, bar
 	}
 	s.store.runningSchemaChanges.Store(&payloads)
 	defer s.store.runningSchemaChanges.Store(nil)
-	ids, err := schema.ApplyAll(ctx, s.conn, payloads, s.store.config.Schema, barrier)
+	ids, err := schema.ApplyAll(ctx, s.conn, payloads, s.getSchemaOptions(), barrier)
 	s.changedTables = append(s.changedTables, ids...)
 	return err
 }

@@ -45,7 +45,11 @@ func runEpisodes(t *testing.T, run func(*episode)) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				e := startEpisode(t, source, seed)
+				var replicaArguments []string
+				if seed%2 == 0 {
+					replicaArguments = []string{deferAllArgument}
+				}
+				e := startEpisode(t, source, seed, replicaArguments...)
 				run(e)
 				for reason, count := range e.refusalReasons {
 					t.Logf("refused %d times: %s", count, reason)

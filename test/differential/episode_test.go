@@ -51,10 +51,10 @@ type episode struct {
 	expectedSeedCounts []uint64
 }
 
-func startEpisode(t *testing.T, source string, seed uint64) *episode {
+func startEpisode(t *testing.T, source string, seed uint64, replicaArguments ...string) *episode {
 	c := clustertest.Start(t, clustertest.Options{
 		Source: source, RelayCount: -1, ReplicaCount: -1, Fixture: fixtureSQL, PrimarySettings: map[string]string{"logical_decoding_work_mem": "64kB", "jit": "off"},
-		ReplicaArguments: []string{"--seed-method", "logical"},
+		ReplicaArguments: append(replicaArguments, "--seed-method", "logical"),
 	})
 	e := &episode{T: t, generator: generator{random: rand.New(rand.NewPCG(seed, 0))},
 		tally: tally{refusalReasons: map[string]int{}}, cluster: c, writer: c.ConnectPrimary(t), faultRandom: rand.New(rand.NewPCG(seed, 1))}

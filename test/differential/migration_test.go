@@ -94,8 +94,8 @@ func (e *episode) requireStatement(template string) {
 	e.Fatalf("the primary accepted no expansion of %s", template)
 }
 
-func (e *episode) connectFreshReader() *reader {
-	replica := e.newReader(e.cluster.Replicas[0].DSN(), "postgres")
+func (e *episode) connectFreshReader(role string) *reader {
+	replica := e.newReader(e.cluster.Replicas[0].DSN(), role)
 	replica.config.RuntimeParams["slipstream.max_staleness"] = "0"
 	replica.config.RuntimeParams["slipstream.wait_timeout"] = "5min"
 	testsupport.RequireNoError(e.T, replica.connect(e.Context()))
@@ -115,7 +115,7 @@ func (e *episode) compareAcrossMigration(migration migration) {
 		}
 	}
 	e.waitForServers()
-	cursorReader, statementReader := e.connectFreshReader(), e.connectFreshReader()
+	cursorReader, statementReader := e.connectFreshReader("postgres"), e.connectFreshReader("postgres")
 	prepare := func(name, sql string) answer {
 		_, err := statementReader.conn.Prepare(ctx, name, sql, nil)
 		return answer{err: err}

@@ -85,7 +85,7 @@ func (s *Stream) CheckCatalog(previous rowset.Catalog) {
 // beginRouting returns nil if no chunk is ready to be routed.
 func (s *Stream) beginRouting() *Task {
 	isRoutable := func(sequence int) bool {
-		return sequence < len(s.chunks) && !s.isHeldForReplay(sequence) && s.hasPassed(s.chunks[sequence].CatalogCommit)
+		return sequence < len(s.chunks) && !s.isHeldForReplay(sequence) && !s.isHeldForDeferral(sequence) && s.hasPassed(s.chunks[sequence].CatalogCommit)
 	}
 	if s.routeTask != nil || s.phase == Aborted || s.IsCandidate() {
 		return nil

@@ -20,6 +20,8 @@ type Shared struct {
 	Catalog rowset.Catalog
 	// Committed is the position of the latest commit in the store.
 	Committed change.Position
+	// DeferredFrom, unless it is zero, is the position of the first commit whose schema changes the store may still lack.
+	DeferredFrom change.Position
 	// ScaleFactor, from 1 on, is how many times too high the weights may be for lack of CPU time.
 	ScaleFactor float64
 	// IsPaused keeps all workers from beginning a step.

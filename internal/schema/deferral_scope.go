@@ -1,0 +1,467 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/scheduling"
+	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
+)
+
+// DeferralScope holds the objects whose changes wait in the deferred queue of package apply. It keeps these invariants:
+//
+//  1. The queued schema changes alter no object outside the scope. So the store's committed description of any other object is current,
+//     however far the queue has been applied, and the scope is computed from committed descriptions without a lock.
+//  2. With a table, it has the whole inheritance tree. Writing a partition can lock its ancestors, and reading a parent reads its children.
+//  3. Besides relations, it has only dropped schemas and the schemas, enums, domains and functions that the queued changes create.
+//     Nothing outside the scope depends on those. A change of any other object is not deferrable.
+//  4. Its names include each name that one of its objects has had, those of all dependent definitions, and those of the catalogs.
+//  5. A queued audit finds no difference outside the scope, except one that only the catalogs show. So snapshots can resume before it is applied.
+type DeferralScope struct {
+	options Options
+	// objects has the latest name of each object, which is zero if that is unknown.
+	objects map[description.ObjectKey]scopedName
+	// names holds those that have been announced, and explicitSchemas the results of slipstream.get_explicit_schema.
+	names           map[schemaAndName]bool
+	explicitSchemas map[string]string
+	// uncapturedXIDs is that of auditState after the queued changes, and nil before the first extension.
+	uncapturedXIDs map[capture.Scope]uint32
+}
+
+type scopedName struct {
+	schemaOID uint32
+	name      string
+}
+
+// schemaAndName has an empty Schema for a name that any statement can use.
+type schemaAndName struct{ Schema, Name string }
+
+// NewDeferralScope returns an empty scope. Its extensions suspend and resume options.Snapshots in place of the deferred changes.
+func NewDeferralScope(options Options) *DeferralScope {
+	return &DeferralScope{options: options, objects: map[description.ObjectKey]scopedName{}, names: map[schemaAndName]bool{}, explicitSchemas: map[string]string{}}
+}
+
+func newNotDeferrableError(key description.ObjectKey, reason string) error {
+	return fmt.Errorf("%w: %s %s", change.ErrNotDeferrable, key, reason)
+}
+
+// scopePlanner finds one extension of a DeferralScope.
+type scopePlanner struct {
+	scope  *DeferralScope
+	conn   *pgx.Conn
+	stored *catalog
+	// objects are new in the scope, or have a new name. namedObjects has all their names.
+	objects      map[description.ObjectKey]scopedName
+	namedObjects []scopedName
+	names        []schemaAndName
+	// addedRelations are new in the scope.
+	addedRelations []uint32
+	// droppedIndexNames are those of indexes without a stored description.
+	droppedIndexNames []string
+	captureEvents     []captureEvent
+	// typeCreations has the payload that creates each new type.
+	typeCreations map[uint32]*description.Payload
+}
+
+// PlanExtension returns what deferring the schema changes in encoded, and the other changes of tables, would add to the scope.
+// The error can wrap change.ErrNotDeferrable. store is outside a transaction.
+func (s *DeferralScope) PlanExtension(ctx context.Context, store *pgx.Conn, encoded [][]byte, tables []change.TableID) (*change.ScopeExtension, error) {
+	p := &scopePlanner{scope: s, conn: store, stored: newCatalog(store), objects: map[description.ObjectKey]scopedName{}, typeCreations: map[uint32]*description.Payload{}}
+	p.stored.isReadOnly = true
+	for _, id := range tables {
+		p.addRelation(uint32(id))
+	}
+	err := p.addPayloads(ctx, encoded)
+	for _, step := range []func(context.Context) error{p.addTablesOfDroppedIndexes, p.addStoredRelations, p.resolveNames} {
+		if err == nil {
+			err = step(ctx)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.buildExtension(ctx)
+}
+
+func (p *scopePlanner) addPayloads(ctx context.Context, encoded [][]byte) error {
+	payloads := make([]*description.Payload, len(encoded))
+	var parsing errgroup.Group
+	parsing.SetLimit(scheduling.GetCount())
+	for index := range encoded {
+		parsing.Go(func() (err error) {
+			payloads[index], err = description.ParsePayload(encoded[index])
+			return err
+		})
+	}
+	if err := parsing.Wait(); err != nil {
+		return fmt.Errorf("%w: %w", change.ErrNotDeferrable, err) // Apply reports it.
+	}
+	var entries []description.Entry
+	for _, payload := range payloads {
+		for _, e := range payload.Entries {
+			e.Origin = payload
+			entries = append(entries, e)
+		}
+	}
+	return p.addEntries(ctx, entries)
+}
+
+func (p *scopePlanner) addEntries(ctx context.Context, entries []description.Entry) error {
+	var keys []description.ObjectKey
+	for index := range entries {
+		if e := &entries[index]; e.Mode != description.ModeEvent && len(listOwningRelations(e.Key(), e.Parent)) == 0 {
+			keys = append(keys, e.Key())
+		}
+	}
+	err := p.stored.loadKeys(ctx, keys...)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = p.addEntry(ctx, &entries[index])
+	}
+	return err
+}
+
+// listOwningRelations returns the relations that an entry or an object is, or belongs to. The entry of a dropped part has no parent.
+func listOwningRelations(key description.ObjectKey, parent uint32) []uint32 {
+	switch key.Class {
+	case description.ClassRelation, description.ClassColumn, description.ClassReplication, description.ClassComment, description.ClassMembers,
+		description.ClassRewrite, description.ClassEmpty, description.ClassCopyRequired, description.ClassLoad, description.ClassLoaded:
+		return []uint32{key.OID}
+	case description.ClassInheritance:
+		return []uint32{key.OID, uint32(key.Sub)}
+	case description.ClassIndex, description.ClassPolicy, description.ClassStatistics:
+		return choose(parent == 0, nil, []uint32{parent})
+	default:
+		return nil
+	}
+}
+
+func (p *scopePlanner) findName(key description.ObjectKey) (name scopedName, isInScope bool) {
+	if name, isInScope = p.objects[key]; !isInScope {
+		name, isInScope = p.scope.objects[key]
+	}
+	return name, isInScope
+}
+
+func (p *scopePlanner) isInScope(class description.Class, oid uint32) bool {
+	_, isInScope := p.findName(description.ObjectKey{Class: class, OID: oid})
+	return isInScope
+}
+
+func (p *scopePlanner) addRelation(oid uint32) {
+	if !p.isInScope(description.ClassRelation, oid) {
+		p.objects[description.ObjectKey{Class: description.ClassRelation, OID: oid}], p.addedRelations = scopedName{}, append(p.addedRelations, oid)
+	}
+}
+
+// scopeFields are the fields of a definition that decide its effect on a scope.
+type scopeFields struct {
+	Name, Kind string
+	Schema     uint32
+	Member     bool
+}
+
+func decodeScopeFields(fields description.Fields) (decoded scopeFields, _ error) {
+	selected := description.Fields{}
+	for _, name := range []string{"name", "kind", "schema", "member"} {
+		if fields[name] != nil {
+			selected[name] = fields[name]
+		}
+	}
+	return decoded, description.DecodeJSON(selected.Encode(), &decoded)
+}
+
+// addName adds an object to the scope, with the name and the schema in its fields. One that is missing stays as it is.
+func (p *scopePlanner) addName(ctx context.Context, key description.ObjectKey, fields description.Fields) error {
+	described, err := decodeScopeFields(fields)
+	isComposite := key.Class == description.ClassRelation && described.Kind == description.KindComposite
+	if err != nil || described.Member || described.Schema == catalogSchemaOID || isComposite {
+		return newNotDeferrableError(key, "is a composite type, belongs to an extension or is in pg_catalog")
+	} else if described.Name == "" && described.Schema == 0 {
+		return nil
+	}
+	earlier, _ := p.findName(key)
+	if earlier == (scopedName{}) && key.Class != description.ClassSchema && (described.Name == "" || described.Schema == 0) {
+		stored, err := p.stored.find(ctx, key)
+		if stored == nil {
+			return err // The reconciler ignores a patch of an unknown object.
+		}
+		earlier = scopedName{stored.Schema, stored.Name}
+	}
+	name := scopedName{cmp.Or(described.Schema, earlier.schemaOID), cmp.Or(described.Name, earlier.name)}
+	p.objects[key], p.namedObjects = name, append(p.namedObjects, name)
+	if key.Class == description.ClassType || key.Class == description.ClassRelation {
+		p.namedObjects = append(p.namedObjects, scopedName{name.schemaOID, "_" + name.name})
+	}
+	return nil
+}
+
+func (p *scopePlanner) addEntry(ctx context.Context, e *description.Entry) error {
+	stored := p.stored.objects[e.Key()]
+	relations := listOwningRelations(e.Key(), e.Parent)
+	if len(relations) == 0 && stored != nil {
+		relations = listOwningRelations(e.Key(), stored.parent)
+	}
+	for _, oid := range relations {
+		p.addRelation(oid)
+	}
+	switch e.Class {
+	case description.ClassRelation:
+		return p.addName(ctx, e.Key(), e.Definition)
+	case description.ClassColumn:
+		var columnType description.Reference
+		if encoded := e.Definition["type"]; encoded != nil && (description.DecodeJSON(encoded, &columnType) != nil || columnType.Class == description.ClassRelation) {
+			return newNotDeferrableError(e.Key(), "has the row type of another relation")
+		}
+	case description.ClassIndex:
+		if len(relations) == 0 {
+			dropped, err := decodeScopeFields(e.Definition)
+			p.droppedIndexNames = append(p.droppedIndexNames, dropped.Name)
+			return err
+		}
+	case description.ClassPolicy, description.ClassStatistics: // If it is not stored, its table is in the scope.
+	case description.ClassAudit:
+		return p.addAudit(ctx, e)
+	case description.ClassInventory:
+		return p.addInventory(ctx, e)
+	case description.ClassUncaptured, description.ClassCaptured:
+		event, err := decodeCaptureEvent(e)
+		p.captureEvents = append(p.captureEvents, event)
+		return err
+	default:
+		if len(relations) == 0 {
+			return p.addOtherEntry(ctx, e, stored)
+		}
+	}
+	return nil
+}
+
+// addOtherEntry takes an entry that concerns no relation, and its stored object or nil.
+func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, stored *object) error {
+	isInScope, isDrop := p.isInScope(e.Class, e.OID), e.Mode == description.ModeDrop
+	isUnchanged := e.Mode == description.ModeObserve && stored != nil && stored.fields.Includes(e.Definition)
+	isNew := e.Mode == description.ModeSet && stored == nil && string(e.Definition["isPreexisting"]) != "true"
+	var isDeferrable bool
+	switch e.Class {
+	case description.ClassBuiltinPrivileges:
+		isDeferrable = isUnchanged
+	case description.ClassLabel, description.ClassCheck: // A later change of a label would outdate the rows of a load.
+		isDeferrable = isUnchanged || e.Origin != nil && p.typeCreations[e.Parent] == e.Origin
+	case description.ClassType:
+		kind := string(e.Definition["kind"])
+		if isNew && !isInScope && (kind == `"e"` || kind == `"d"`) {
+			p.typeCreations[e.OID] = e.Origin
+			return p.addName(ctx, e.Key(), e.Definition)
+		} else if isInScope {
+			return p.addName(ctx, e.Key(), e.Definition)
+		}
+		isDeferrable = isUnchanged || isDrop && stored == nil // A row type or an array is not stored.
+	case description.ClassFunction:
+		if isInScope || isNew {
+			return p.addName(ctx, e.Key(), e.Definition)
+		}
+	case description.ClassSchema:
+		if isNew && !isInScope || isDrop {
+			return p.addName(ctx, e.Key(), e.Definition)
+		}
+		// The announced names rely on the name of their schema.
+		described, err := decodeScopeFields(e.Definition)
+		earlier, _ := p.findName(e.Key())
+		isDeferrable = isUnchanged || isInScope && err == nil && cmp.Or(described.Name, earlier.name) == earlier.name
+	default:
+	}
+	if !isDeferrable {
+		return newNotDeferrableError(e.Key(), "is neither a relation nor a new schema, enum, domain or function")
+	}
+	return nil
+}
+
+// addAudit adds the relations for which the audit differs from the stored descriptions.
+func (p *scopePlanner) addAudit(ctx context.Context, e *description.Entry) error {
+	audit, err := listAuditDifferences(ctx, p.conn, e)
+	for index := 0; index < len(audit.Entries) && err == nil; index++ {
+		different := &audit.Entries[index]
+		relations := listOwningRelations(different.Key(), different.Parent)
+		for _, oid := range relations {
+			p.addRelation(oid)
+		}
+		isTypePart := different.Class == description.ClassLabel || different.Class == description.ClassCheck
+		if len(relations) == 0 && !p.isInScope(different.Class, different.OID) && (!isTypePart || !p.isInScope(description.ClassType, different.Parent)) {
+			return newNotDeferrableError(different.Key(), "differs from its audit")
+		}
+		if different.Class != description.ClassRelation && different.Definition["creation"] == nil {
+			continue
+		}
+		var row auditedRow
+		if err = description.DecodeJSON(different.Definition.Encode(), &row); err == nil && different.Class == description.ClassRelation {
+			err = p.addName(ctx, different.Key(), choose(row.Compared == nil, different.Definition, row.Compared))
+		}
+		if err == nil {
+			err = p.addEntries(ctx, row.Creation)
+		}
+	}
+	return err
+}
+
+// addInventory adds the relations of the objects that the inventory drops.
+func (p *scopePlanner) addInventory(ctx context.Context, e *description.Entry) error {
+	var listed inventory
+	if err := description.DecodeJSON(e.Definition.Encode(), &listed); err != nil || listed.ListedClass == constraintListsClass || partClasses[listed.ListedClass] != "" {
+		return err // Only the catalogs show constraints, indexes and comments.
+	}
+	unlisted, err := p.stored.loadUnlisted(ctx, listed)
+	for _, o := range unlisted {
+		if err == nil && e.Origin.Includes(o.writer) && o.Reason == "" && !p.isInScope(o.Class, o.OID) {
+			err = p.addEntry(ctx, &description.Entry{Mode: description.ModeDrop, Class: o.Class, OID: o.OID, Sub: o.Sub, Parent: o.parent, Definition: o.fields})
+		}
+	}
+	return err
+}
+
+// addTablesOfDroppedIndexes covers the indexes that findDroppedIndex finds by their names.
+func (p *scopePlanner) addTablesOfDroppedIndexes(ctx context.Context) error {
+	if len(p.droppedIndexNames) == 0 {
+		return nil
+	}
+	oids, err := pgclient.QueryRows(ctx, p.conn, pgx.RowTo[uint32],
+		"SELECT parent FROM slipstream.object WHERE class = 'index' AND definition ->> 'name' = ANY ($1)", p.droppedIndexNames)
+	for _, oid := range oids {
+		p.addRelation(oid)
+	}
+	return err
+}
+
+// listTreesSQL selects the stored relations $1 and all that links connect to them, and whether the changes of each are deferrable.
+const listTreesSQL = `
+WITH RECURSIVE tree(oid) AS (SELECT unnest($1::oid[]) UNION SELECT linked FROM tree, LATERAL (
+	SELECT parent FROM slipstream.object WHERE class = 'link' AND oid = tree.oid
+	UNION ALL SELECT oid FROM slipstream.object WHERE class = 'link' AND parent = tree.oid OFFSET 0) l(linked))
+SELECT tree.oid, store_oid, (definition -> 'schema')::bigint::oid, definition ->> 'name', definition ->> 'kind' <> 'c' AND definition -> 'member' IS DISTINCT FROM 'true'
+	AND NOT EXISTS (SELECT FROM pg_class WHERE oid = store_oid AND ` + isColumnTypeSQL + `)
+FROM tree, LATERAL (SELECT * FROM slipstream.object WHERE (class, oid, sub) = ('relation', tree.oid, 0) OFFSET 0) o`
+
+// addStoredRelations adds the trees of addedRelations, their stored names, and the names of the definitions that depend on them.
+func (p *scopePlanner) addStoredRelations(ctx context.Context) error {
+	if len(p.addedRelations) == 0 {
+		return nil
+	}
+	type storedRelation struct {
+		OID, StoreOID, SchemaOID uint32
+		Name                     string
+		IsDeferrable             bool
+	}
+	relations, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[storedRelation], listTreesSQL, p.addedRelations)
+	var storeOIDs []uint32
+	for _, relation := range relations {
+		key, name := description.ObjectKey{Class: description.ClassRelation, OID: relation.OID}, scopedName{relation.SchemaOID, relation.Name}
+		if !relation.IsDeferrable {
+			return newNotDeferrableError(key, "is a composite type, belongs to an extension or is the type of a column")
+		}
+		if p.addRelation(relation.OID); p.objects[key] == (scopedName{}) && p.scope.objects[key] == (scopedName{}) {
+			p.objects[key] = name
+		}
+		p.namedObjects, storeOIDs = append(p.namedObjects, name), append(storeOIDs, relation.StoreOID)
+	}
+	if len(storeOIDs) == 0 {
+		return err
+	}
+	dependents, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName],
+		"SELECT DISTINCT coalesce((SELECT nspname::text FROM pg_namespace WHERE oid = schema_oid), ''), name::text FROM slipstream.list_dependent_names('pg_class', $1)", storeOIDs)
+	p.names = append(p.names, dependents...)
+	return err
+}
+
+// resolveNames adds namedObjects to names, and empties each schema that a statement can use without naming it.
+func (p *scopePlanner) resolveNames(ctx context.Context) error {
+	for _, named := range p.namedObjects {
+		key := description.ObjectKey{Class: description.ClassSchema, OID: named.schemaOID}
+		schema, isInScope := p.findName(key)
+		if !isInScope && named.schemaOID != 0 {
+			if stored, err := p.stored.find(ctx, key); err != nil {
+				return err
+			} else if stored != nil {
+				schema.name = stored.Name
+			}
+		}
+		p.names = append(p.names, schemaAndName{schema.name, named.name})
+	}
+	if p.scope.uncapturedXIDs == nil {
+		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL)
+		if p.names = append(p.names, catalogNames...); err != nil {
+			return err
+		}
+	}
+	for index, named := range p.names {
+		explicit, isKnown := p.scope.explicitSchemas[named.Schema]
+		if !isKnown {
+			var err error
+			if explicit, err = pgclient.QueryValue[string](ctx, p.conn, "SELECT slipstream.get_explicit_schema($1)", named.Schema); err != nil {
+				return err
+			}
+			p.scope.explicitSchemas[named.Schema] = explicit
+		}
+		p.names[index].Schema = explicit
+	}
+	return nil
+}
+
+// listCatalogNamesSQL selects the built-in relations, functions and types that can show a relation's definition, the users' definitions
+// that use one of those, and what a seeding peer reads. pg_depend omits built-in objects, so it searches the stored trees.
+const listCatalogNamesSQL = `
+WITH builtin(oid, schema_oid, name) AS MATERIALIZED (
+	SELECT oid, relnamespace, relname FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname <> ALL ('{pg_settings,pg_roles,pg_user,pg_authid,
+		pg_auth_members,pg_database,pg_stat_activity,pg_stat_database,pg_stat_replication,pg_stat_wal_receiver,pg_stat_ssl,pg_timezone_names,pg_timezone_abbrevs}')
+	UNION ALL SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND provolatile <> 'i'
+		AND proname <> ALL ('{pg_has_role,pg_get_userbyid,pg_typeof,nextval,currval,setval}')
+		AND ((proargtypes::oid[] || prorettype) && '{regclass,regtype,regproc,regprocedure,regnamespace}'::regtype[]::oid[] OR 'oid'::regtype = ANY (proargtypes)
+			OR proname ~ '^(has_|pg_get_|current_schema|row_security_active|pg_input_)')
+	UNION ALL SELECT oid, typnamespace, typname FROM pg_type WHERE typname = ANY ('{regclass,regtype,regproc,regprocedure,regnamespace}') AND oid < 16384),
+definition(catalog, oid, tree) AS (
+	SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
+	UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
+	UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384),
+caller AS (SELECT catalog, array_agg(oid) AS oids FROM definition WHERE EXISTS (
+	SELECT FROM regexp_matches(tree, ':(?:relid|funcid|resulttype|consttype) ([0-9]{4,5}) ', 'g') m WHERE m[1]::oid IN (SELECT oid FROM builtin)) GROUP BY catalog)
+SELECT coalesce((SELECT nspname::text FROM pg_namespace WHERE oid = schema_oid), ''), name::text FROM (
+	SELECT schema_oid, name FROM builtin UNION SELECT schema_oid, name FROM caller, slipstream.list_dependent_names(catalog, oids)
+	UNION SELECT 'slipstream'::regnamespace, unnest('{export_objects,object,table_state}'::name[])) named`
+
+func (p *scopePlanner) buildExtension(ctx context.Context) (*change.ScopeExtension, error) {
+	s, uncapturedXIDs := p.scope, p.scope.uncapturedXIDs
+	if uncapturedXIDs == nil {
+		state, err := readAuditState(ctx, p.conn)
+		if err != nil {
+			return nil, err
+		}
+		uncapturedXIDs = state.UncapturedXIDs
+	}
+	extension := &change.ScopeExtension{ControlsSnapshots: len(p.captureEvents) > 0}
+	for _, oid := range p.addedRelations {
+		extension.Tables = append(extension.Tables, change.TableID(oid))
+	}
+	newNames, namesBySchema := map[schemaAndName]bool{}, map[string][]string{}
+	for _, named := range p.names {
+		if !s.names[named] && !newNames[named] {
+			newNames[named], namesBySchema[named.Schema] = true, append(namesBySchema[named.Schema], named.Name)
+		}
+	}
+	for schema, names := range namesBySchema {
+		extension.Names = append(extension.Names, change.NameGroup{Schema: schema, Names: names})
+	}
+	extension.Accept = func() {
+		maps.Copy(s.objects, p.objects)
+		maps.Copy(s.names, newNames)
+		s.uncapturedXIDs = uncapturedXIDs
+		for _, event := range p.captureEvents {
+			event.apply(uncapturedXIDs, s.options.Snapshots)
+		}
+	}
+	return extension, nil
+}

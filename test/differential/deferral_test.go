@@ -1,0 +1,199 @@
+package differential
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/crashpoint"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+// deferAllArgument makes a replica defer every schema change that it can.
+const deferAllArgument = "--max-schema-work=1ns"
+
+const deferralSetUpSQL = `
+	CREATE TABLE other (id int PRIMARY KEY, amount int); INSERT INTO other VALUES (1, 0);
+	CREATE TABLE archive.event (id int PRIMARY KEY); CREATE TABLE first_altered (id int PRIMARY KEY);
+	CREATE TABLE sales.event (id int PRIMARY KEY, amount int, note text) PARTITION BY RANGE (id);
+	CREATE TABLE sales.event_1 PARTITION OF sales.event FOR VALUES FROM (0) TO (100);
+	CREATE TABLE sales.event_2 PARTITION OF sales.event FOR VALUES FROM (100) TO (100000);
+	INSERT INTO sales.event SELECT id, id, 'old' FROM generate_series(1, 200) id;
+	CREATE TABLE generated (id int PRIMARY KEY, amount int, label text, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO generated VALUES (1, 1);
+	CREATE TABLE renamed (id int PRIMARY KEY); CREATE TABLE dropped (id int PRIMARY KEY); CREATE TABLE truncated AS SELECT 1 AS id;
+	CREATE TABLE hidden AS SELECT 1 AS id; CREATE TABLE "Quoted Name" AS SELECT 1 AS id;
+	CREATE TABLE revoked AS SELECT 1 AS id; CREATE TABLE restricted AS SELECT 1 AS id;
+	CREATE TABLE filtered AS SELECT 201 AS id; ALTER TABLE filtered ENABLE ROW LEVEL SECURITY;
+	CREATE POLICY has_event ON filtered USING (id IN (SELECT id FROM sales.event));
+	CREATE VIEW event_count AS SELECT count(*) FROM sales.event; CREATE VIEW nested_count AS TABLE event_count;
+	CREATE VIEW column_count AS SELECT count(*) FROM pg_attribute WHERE attname = 'added';
+	CREATE FUNCTION count_events() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM sales.event); END';
+	CREATE FUNCTION count_atomically() RETURNS bigint RETURN (SELECT count(*) FROM sales.event);
+	CREATE FUNCTION run_query(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'`
+
+// deferredMigrations are transactions.
+var deferredMigrations = []string{
+	"ALTER TABLE sales.event ADD added int DEFAULT 7, DROP note; UPDATE sales.event SET added = id WHERE id < 50; UPDATE other SET amount = amount + 1",
+	"CREATE TABLE sales.event_3 PARTITION OF sales.event FOR VALUES FROM (100000) TO (200000); INSERT INTO sales.event VALUES (100000, 1), (201, 1)",
+	"ALTER TABLE renamed RENAME TO new_name; DROP TABLE dropped; TRUNCATE truncated, \"Quoted Name\"",
+	"CREATE SCHEMA role_1 AUTHORIZATION role_1; CREATE TABLE role_1.hidden AS SELECT 2 AS id; CREATE VIEW new_view AS TABLE other",
+	"CREATE TYPE mood AS ENUM ('calm'); CREATE FUNCTION new_function() RETURNS mood RETURN 'calm'::mood; CREATE TABLE created (id serial PRIMARY KEY, mood mood)",
+	"REVOKE SELECT ON revoked FROM role_1; ALTER TABLE restricted ENABLE ROW LEVEL SECURITY; INSERT INTO created (mood) VALUES ('calm')",
+	"ALTER TABLE sales.event ALTER amount TYPE numeric USING amount / 2.0; ALTER TABLE generated ALTER amount TYPE bigint",
+	// The primary streams these.
+	"INSERT INTO sales.event SELECT id, id FROM generate_series(1000, 30000) id; UPDATE other SET amount = amount + 1",
+	"SAVEPOINT s; DELETE FROM sales.event; ROLLBACK TO s; INSERT INTO other SELECT id, 0 FROM generate_series(2, 20000) id; DELETE FROM sales.event WHERE id = 1",
+}
+
+// deferredQueries can use what deferredMigrations change. Each has another result before them.
+var deferredQueries = []string{
+	"SELECT * FROM sales.event WHERE id < 300", "SELECT added FROM sales.event_1", "TABLE sales.event_3", "TABLE generated",
+	"TABLE renamed", "TABLE new_name", "TABLE dropped", "TABLE truncated", `TABLE "Quoted Name"`, `TABLE U&"\0074runcated"`, "TABLE hidden",
+	"TABLE revoked", "TABLE restricted", "TABLE filtered", "TABLE nested_count", "TABLE new_view", "TABLE created",
+	"SELECT new_function()", "SELECT 'calm'::mood", "SELECT count_events()", "SELECT count_atomically()", "SELECT run_query('SELECT count(*) FROM trunc' || 'ated')",
+	"TABLE column_count", "SELECT relname FROM pg_class WHERE relname LIKE 'new%e'", "SELECT to_regclass('drop' || 'ped')",
+	"SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'creat%'", "SELECT has_table_privilege('revo' || 'ked', 'SELECT')", "SELECT current_schema",
+}
+
+var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()"}
+
+// holdQueueSQL keeps the deferred queue's session in its commit while slipstream.test_hold has a row.
+const holdQueueSQL = `
+	CREATE TABLE slipstream.test_hold ();
+	CREATE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		WHILE EXISTS (TABLE slipstream.test_hold) LOOP PERFORM count(*), pg_sleep(0.01) FROM generate_series(1, 20000); END LOOP;
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER hold BEFORE DELETE ON slipstream.deferred_change EXECUTE FUNCTION slipstream.wait_for_release();
+	ALTER TABLE slipstream.deferred_change ENABLE ALWAYS TRIGGER hold`
+
+func TestDeferredSchemaChanges(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		e := startEpisode(t, source, 0, deferAllArgument)
+		e.runControlStatement(deferralSetUpSQL)
+		e.addRelay()
+		e.addReplica()
+		pgtest.Exec(t, e.cluster.ConnectStore(t, 0), holdQueueSQL)
+		e.compareDuringDeferral()
+		for index, point := range []crashpoint.Point{crashpoint.AfterDeferredSave, crashpoint.BeforeDeferredCommit, crashpoint.AfterDeferredCommit} {
+			e.crashDuringDeferral(point, index)
+		}
+		e.crashStoreDuringDeferral()
+		if status := e.cluster.GetReplicaStatus(t, 0); status.SeedCount != 0 {
+			t.Errorf("the replica has seeded again: %s", status.SeedReason)
+		}
+	})
+}
+
+// holdDeferredQueue begins a deferral that lasts until the table slipstream.test_hold of the result is emptied. Its session then locks only first_altered.
+func (e *episode) holdDeferredQueue(columnName string) (store *pgx.Conn) {
+	e.cluster.CompareTables(e.T)
+	store = e.cluster.ConnectStore(e.T, 0)
+	pgtest.Exec(e.T, store, "INSERT INTO slipstream.test_hold DEFAULT VALUES")
+	e.runControlStatement("ALTER TABLE first_altered ADD " + columnName + " int")
+	return store
+}
+
+func (e *episode) compareDuringDeferral() {
+	store := e.holdDeferredQueue("held")
+	older := e.connectFreshReader("postgres")
+	for _, migration := range deferredMigrations {
+		e.runControlStatement("BEGIN; " + migration + "; COMMIT")
+	}
+	e.waitForServers()
+	standby, replica := e.newStandbyReader("role_1"), e.connectFreshReader("role_1")
+	defer standby.close()
+	compare := func(query string, actual answer) {
+		expected := standby.runQueryWithRetries(e.Context(), query)
+		if pgtest.GetSQLState(expected.err) != pgtest.GetSQLState(actual.err) || !slices.Equal(expected.lines, actual.lines) {
+			e.Errorf("%s: %.200q and error %v, expected %.200q and error %v", query, fmt.Sprint(actual.lines), actual.err, fmt.Sprint(expected.lines), expected.err)
+		}
+	}
+
+	// A transaction's first query waits, and so does the analysis of a statement.
+	var waiting sync.WaitGroup
+	answers := make([]answer, len(deferredQueries))
+	for index, query := range deferredQueries {
+		waiter := e.connectFreshReader("role_1")
+		waiting.Go(func() {
+			if index%2 == 0 {
+				answers[index] = waiter.runQuery(e.Context(), query)
+			} else if _, answers[index].err = waiter.conn.Prepare(e.Context(), "prepared", query, nil); answers[index].err == nil {
+				answers[index] = newAnswer(waiter.conn.ExecPrepared(e.Context(), "prepared", nil, nil, nil).Read())
+			}
+		})
+	}
+	// A later query cannot wait.
+	runAsLaterQuery := func(query string) answer {
+		testsupport.RequireNoError(e.T, replica.conn.Exec(e.Context(), "BEGIN; SELECT FROM other").Close())
+		return replica.runAndRollBack(e.Context(), query)
+	}
+	for _, query := range untouchedQueries {
+		compare(query, runAsLaterQuery(query))
+	}
+	for _, query := range deferredQueries {
+		if actual := runAsLaterQuery(query); actual.err == nil || !strings.Contains(actual.err.Error(), "still applying a large schema change") {
+			e.Errorf("%s during the deferral: %q and error %v, expected a refusal", query, actual.lines, actual.err)
+		}
+	}
+	testsupport.RequireNoError(e.T, older.conn.Exec(e.Context(), "BEGIN; SELECT FROM other").Close())
+
+	pgtest.Exec(e.T, store, "DELETE FROM slipstream.test_hold")
+	waiting.Wait()
+	for index, query := range deferredQueries {
+		if strings.Contains(fmt.Sprint(answers[index].err), "must not change result type") {
+			e.Errorf("%s was described with its earlier columns", query)
+		}
+		compare(query, answers[index])
+	}
+	// Its snapshot has the position of the migrations, but not their changes.
+	if actual := older.runAndRollBack(e.Context(), "TABLE truncated"); pgtest.GetSQLState(actual.err) != "40001" {
+		e.Errorf("a snapshot of the deferral shows %q and error %v afterwards, expected 40001", actual.lines, actual.err)
+	}
+	e.cluster.CompareTables(e.T)
+}
+
+// writeAroundMigration changes a table and others in a way that a lost or a repeated commit would show.
+func (e *episode) writeAroundMigration(columnName string) {
+	e.runControlStatement(fmt.Sprintf("ALTER TABLE sales.event ADD %[1]s int; UPDATE sales.event SET %[1]s = id WHERE id < 300; UPDATE other SET amount = amount + 1 WHERE id = 1", columnName))
+	for range 3 {
+		e.runControlStatement("INSERT INTO truncated VALUES (1); INSERT INTO sales.event (id) SELECT max(id) + 1 FROM sales.event; INSERT INTO revoked VALUES (1)")
+		e.runControlStatement("ALTER TABLE truncated ALTER id SET DEFAULT 1; INSERT INTO truncated DEFAULT VALUES")
+	}
+}
+
+func (e *episode) crashDuringDeferral(point crashpoint.Point, index int) {
+	node := e.cluster.Replicas[0]
+	environment := node.Environment
+	node.Kill()
+	node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(point))
+	testsupport.RequireNoError(e.T, node.Start())
+	node.Environment = environment
+	e.writeAroundMigration(fmt.Sprint("crash_", index))
+	pgtest.WaitUntil(e.T, "the replica has reached the crash point "+string(point), func() bool { return !node.IsRunning() })
+	testsupport.RequireNoError(e.T, node.Start())
+	e.cluster.CompareTables(e.T)
+}
+
+// crashStoreDuringDeferral leaves recovery a queue of several commits.
+func (e *episode) crashStoreDuringDeferral() {
+	store := e.holdDeferredQueue("held_again")
+	e.writeAroundMigration("store_crash")
+	e.cluster.WaitUntilCaughtUp(e.T)
+	if count := pgtest.QueryValue[int](e.T, store, "SELECT count(*) FROM slipstream.deferred_change"); count < 8 {
+		e.Errorf("%d commits are deferred, expected at least 8", count)
+	}
+	// Only the running call keeps waiting. The flush makes the queue durable.
+	pgtest.Exec(e.T, store, `SET synchronous_commit = on;
+		CREATE OR REPLACE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
+	testsupport.RequireNoError(e.T, e.cluster.Replicas[0].KillStore())
+	e.cluster.CompareTables(e.T)
+}
