@@ -17,7 +17,7 @@ const hookingFixture = `CREATE EXTENSION tcn; SET session_preload_libraries = '$
 
 func (p *pair) listTablesWithCause(cause capture.RefusalCause) (names []string) {
 	p.t.Helper()
-	tables, err := capture.ListIneligibleTables(p.t.Context(), p.primary)
+	tables, err := capture.ListIneligibleTables(p.t.Context(), p.primary, true)
 	p.must(err)
 	for _, table := range tables {
 		if table.Cause == cause {

@@ -26,7 +26,7 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 	"lost_index": {`CREATE TABLE t (a int NOT NULL); CREATE UNIQUE INDEX i ON t (a); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i`,
 		"index is missing"},
 	"nothing":       {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING`, "NOTHING"},
-	"rounded_array": {`CREATE EXTENSION seg; CREATE TABLE t (a int PRIMARY KEY, b seg[])`, "no binary format"},
+	"rounded_field": {`CREATE EXTENSION seg; CREATE TYPE c AS (s seg[]); CREATE TABLE t (a int PRIMARY KEY, b c)`, "no binary format"},
 	"generated_key": {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)`, "generated column"},
 	"aclitem_array": {`CREATE TABLE t (a int PRIMARY KEY, b aclitem[])`, "no binary format"},
 	"nested_regclass": {`CREATE TYPE c AS (n int); CREATE DOMAIN d AS c[]; CREATE TABLE t (a int PRIMARY KEY, b d); ALTER TYPE c ADD ATTRIBUTE r regclass`,
@@ -71,7 +71,7 @@ func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
 	checkRefusals()
 
 	p.exec(capture.UninstallSQL() + capture.UninstallSQL())
-	listed, err := capture.ListIneligibleTables(t.Context(), p.primary)
+	listed, err := capture.ListIneligibleTables(t.Context(), p.primary, true)
 	p.must(err)
 	if !slices.Contains(listed, capture.IneligibleTable{Name: "unlogged.t", Reason: "it is unlogged", Cause: capture.CauseUnlogged}) {
 		t.Errorf("ineligible tables %v lack unlogged.t", listed)

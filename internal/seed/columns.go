@@ -29,8 +29,8 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 		staging, selectList := fmt.Sprint("pg_temp.column_", index), "ctid, "+pgx.Identifier{column}.Sanitize()
 		value := "(SELECT value FROM " + staging + " WHERE source_tid = copied.source_tid)"
 		if table.IsStored(index) {
-			sample := fmt.Sprintf("ARRAY(SELECT %s FROM ONLY %s LIMIT 0)", pgx.Identifier{column}.Sanitize(), table.QualifiedName())
-			selectList, value = "ctid, text ''", storedvalue.FormatParse(value, sample)
+			sample := fmt.Sprintf("SELECT %s FROM ONLY %s LIMIT 0", pgx.Identifier{column}.Sanitize(), table.QualifiedName())
+			selectList, value = "ctid, text ''", storedvalue.FormatParse(value, sample, table.StoredLengths[index] == storedvalue.ArrayLength)
 		}
 		if _, err := store.Exec(ctx, fmt.Sprintf("CREATE TABLE %s (source_tid, value) AS SELECT %s FROM ONLY %s WITH NO DATA; CREATE INDEX ON %[1]s (source_tid)",
 			staging, selectList, table.QualifiedName())); err != nil {

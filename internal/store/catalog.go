@@ -73,7 +73,7 @@ type column struct {
 
 var listColumnsSQL = `
 SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
-	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0, ` + storedvalue.TypeCondition + `, a.attidentity = 'a',
+	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0 AND NOT is_stored, is_stored, a.attidentity = 'a',
 	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid ELSE nested.types[1] END,
 	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
 	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),
@@ -81,6 +81,7 @@ SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_t
 	coalesce('::' || format_type(coalesce(key.input_type, CASE nested.kinds[1] WHEN 'e' THEN nested.types[1] END), -1), '')
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
+CROSS JOIN LATERAL (SELECT ` + storedvalue.TypeCondition + ` OFFSET 0) s(is_stored)
 CROSS JOIN LATERAL (
 	WITH RECURSIVE level(oid, depth) AS (
 		SELECT a.atttypid, 0 UNION ALL
@@ -92,7 +93,7 @@ CROSS JOIN LATERAL (
 	FROM (SELECT *, (SELECT typtype::text FROM pg_type WHERE oid = level.oid) AS kind FROM level OFFSET 0) l WHERE kind <> 'd') nested
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 LEFT JOIN pg_type element ON element.oid =
-	CASE WHEN t.typsend = 0 THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype
+	CASE WHEN t.typsend = 0 OR is_stored THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype
 	ELSE (SELECT oid::regtype FROM pg_type WHERE typname = ('array_' || t.oid)::name AND typnamespace = 'slipstream'::regnamespace) END
 LEFT JOIN LATERAL (
 	SELECT n, i.indcollation[n] AS collation_oid, i.indoption[n] AS options, (SELECT oid FROM pg_type WHERE oid = class.opcintype AND typtype <> 'p') AS input_type,
@@ -106,6 +107,8 @@ WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
 
 // createArrayDomainSQL tolerates that the session of a table copy, or of apply, creates the same domain first.
 const createArrayDomainSQL = "BEGIN CREATE DOMAIN slipstream.array_%d AS %s; EXCEPTION WHEN unique_violation OR duplicate_object THEN END"
+
+func (c column) isStoredArray() bool { return c.IsStored && c.canHoldArray() }
 
 func (c column) getHashing() rowset.Hashing {
 	switch c.BaseType {

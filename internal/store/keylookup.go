@@ -42,7 +42,9 @@ func (c column) formatComparison(alias string, strategy int, value string) strin
 
 // formatArrayEquality is formatComparison for an equality that the planner does not recognize as one.
 func (c column) formatArrayEquality(alias, value string) string {
-	if c.IsBinary { // An array must remain a value of its domain, or it would become a further dimension.
+	if c.isStoredArray() { // It has no domain that another array could hold.
+		return c.formatComparison(alias, equalStrategy, value)
+	} else if c.IsBinary { // An array must remain a value of its domain, or it would become a further dimension.
 		value = strings.TrimSuffix(value, "::"+c.TypeName)
 	}
 	return fmt.Sprintf("%s.%s%s %s ANY (ARRAY[%s%[3]s%[6]s])", alias, c.QuotedName, c.Cast, c.Operators[equalStrategy], value, c.Collation)

@@ -85,8 +85,9 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 	r.parameterTypes = append(r.parameterTypes, source.ArrayType)
 	value := fmt.Sprintf("source.value_%d", len(r.parameters))
 	if source.IsStored {
-		value = storedvalue.FormatParse(value, "'{}'::"+source.TypeName+"[]")
-	} else if source.ElementType != source.Type {
+		value = storedvalue.FormatParse(value, "SELECT NULL::"+source.TypeName+" LIMIT 0", source.isStoredArray())
+	}
+	if source.ElementType != source.Type {
 		value += "::" + source.TypeName
 	}
 	return value

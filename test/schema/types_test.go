@@ -34,14 +34,16 @@ var contribSamples = []columnSample{
 
 // hiddenParts has, by type, expressions for what the text of the column value omits.
 var hiddenParts = map[string]string{
-	"seg": "seg_lower(value)", "issn": "value::ean13", "code": "is_valid(value)",
-	"box2d": "value::geometry", "box3d": "value::geometry", "spheroid": "ST_LengthSpheroid('LINESTRING(0 0,1 1)', value)",
+	"seg": "seg_lower(value)", "issn": "value::ean13", "code": "is_valid(value)", "seg[]": "seg_lower(value[0][2])",
+	"box2d": "value::geometry", "box2d[]": "value[1]::geometry", "box3d": "value::geometry", "spheroid": "ST_LengthSpheroid('LINESTRING(0 0,1 1)', value)",
 }
 
 var roundedSamples = []columnSample{
 	{"seg", "'1.2345678 .. ' || n + 0.5", true},
 	{"issn", `'977' || lpad(n::text, 7, '0') || '05?'`, true},
 	{"code", `lpad(n::text, 11, '0') || '0!'`, true},
+	{"seg[]", "'[0:1][2:3]={{1.2345678,NULL},{' || n || '.5,1}}'", true},
+	{"shelf", `CASE WHEN n % 10 = 5 THEN '{}' ELSE ARRAY['978' || lpad(n::text, 9, '0') || '?'] END`, false},
 }
 
 // requireExtensions skips the test unless the extensions and the WAL decoder are available,
@@ -162,7 +164,8 @@ func compareSampleTables(t *testing.T, c *clustertest.Cluster, samples []columnS
 
 func TestContribTypesStayOnTheWALDecoder(t *testing.T) {
 	t.Parallel()
-	typesSQL := requireExtensions(t, "ltree", "intarray", "isn", "seg") + "CREATE DOMAIN code AS upc NOT NULL"
+	typesSQL := requireExtensions(t, "ltree", "intarray", "isn", "seg") + `CREATE DOMAIN code AS upc NOT NULL;
+		CREATE DOMAIN book AS isbn; CREATE DOMAIN shelf AS book[] NOT NULL`
 	checkSamplesUnderLoad(t, typesSQL, slices.Concat(contribSamples, roundedSamples))
 }
 
@@ -177,6 +180,8 @@ func TestPostGISTypesStayOnTheWALDecoder(t *testing.T) {
 		{"route", "ROW(n, ARRAY[ST_MakePoint(n / 1e5, 1)::geography::depot, NULL])", false},
 		{"shaperange", "shaperange(ST_MakePoint(n, 1), NULL)", false},
 		{"raster", "ST_AddBand(ST_MakeEmptyRaster(30, 31, n / 3.0, 0, 1), '32BF'::text, n / 7.0, -1)", false},
+		{"raster[]", "ARRAY[NULL, ST_AddBand(ST_MakeEmptyRaster(90, 91, n / 3.0, 0, 1), '32BF'::text, n / 7.0, -1)]", false},
+		{"box2d[]", "ARRAY[Box2D(ST_MakePoint(n / 3.0::float8, 1))]", false},
 		{"box2d", "ST_Expand(Box2D(ST_MakePoint(n / 3.0::float8, 1)), n % 2 - 0.5)", false},
 		{"box3d", "Box3D(ST_SetSRID(ST_MakePoint(n / 3.0::float8, 1, 2), 3857))", false},
 		{"spheroid", `'SPHEROID["test",' || 6378137 + n / 3.0::float8 || ',298.25722356345678]'`, false},

@@ -28,6 +28,8 @@ const (
 // that a command did not lock. One goroutine uses it.
 type IdentityUpdater struct {
 	Policy capture.KeylessPolicy
+	// PreparesPgoutput keeps UpdateAll from altering the tables that only the WAL source delivers, before the relay has its logical slot.
+	PreparesPgoutput bool
 
 	hasRecordedPolicy bool
 	warmConn          *pgx.Conn
@@ -42,6 +44,11 @@ func (u *IdentityUpdater) UpdateAll(ctx context.Context, dsn string) error {
 		return err
 	}
 	defer primary.Close(conn)
+	if u.PreparesPgoutput {
+		if _, err := conn.Exec(ctx, "SET slipstream.prepares_pgoutput = on"); err != nil {
+			return err
+		}
+	}
 	return u.Update(ctx, conn, 0)
 }
 
@@ -96,7 +103,7 @@ func (u *IdentityUpdater) Update(ctx context.Context, conn *pgx.Conn, timeLimit 
 // resetIdentities is the part of Teardown that undoes IdentityUpdater and the event triggers.
 func resetIdentities(ctx context.Context, conn *pgx.Conn, report *TeardownReport) error {
 	for attempt := 1; ; attempt++ {
-		choices, err := capture.ListIdentityChoices(ctx, conn, capture.KeylessRefuse)
+		choices, err := capture.ListIdentityChoices(ctx, conn, capture.KeylessRefuse, false)
 		if err != nil {
 			return err
 		}

@@ -83,7 +83,7 @@ func TestCommandsKeepTheReplicaIdentityUsable(t *testing.T) {
 		{script: keyless + "ALTER TABLE t SET UNLOGGED", expected: refused},
 		{script: keyless + "ALTER TABLE t SET UNLOGGED; COMMIT; ALTER TABLE t SET LOGGED", expected: automaticFull},
 		{script: keyless + "ALTER TABLE t ADD r regclass; UPDATE t SET a = 1", expected: refused},
-		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) VIRTUAL; UPDATE t SET a = 1", expected: refused, minVersion: 18},
+		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) VIRTUAL; UPDATE t SET a = 1", expected: automaticFull, minVersion: 18},
 		{script: keyless + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; UPDATE t SET a = 1", expected: automaticFull},
 		{script: "CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)", expected: automaticFull},
 		{script: withKey + "ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) STORED; ALTER TABLE t DROP id; UPDATE t SET a = 1",

@@ -16,7 +16,7 @@ import (
 
 // Preflight inspects the primary without changing it and reports every problem with its fix.
 // The error is non-nil only if the inspection itself failed.
-func Preflight(ctx context.Context, dsn string, policy capture.KeylessPolicy) (Report, error) {
+func Preflight(ctx context.Context, dsn string, policy capture.KeylessPolicy, isSourceWAL bool) (Report, error) {
 	report := Report{Problems: []Problem{}, AlteredTables: []TableChange{}, RefusedTables: []RefusedTable{}}
 	conn, err := primary.ConnectAnyVersion(ctx, dsn)
 	if err != nil {
@@ -40,7 +40,7 @@ func Preflight(ctx context.Context, dsn string, policy capture.KeylessPolicy) (R
 			return report, fmt.Errorf("inspect the primary: %w", err)
 		}
 	}
-	if err := checkTables(ctx, conn, &report, policy); err != nil {
+	if err := checkTables(ctx, conn, &report, policy, isSourceWAL); err != nil {
 		return report, fmt.Errorf("inspect the primary's tables: %w", err)
 	}
 	return report, nil

@@ -22,7 +22,7 @@ func TestPreflightNeedsNoTableLock(t *testing.T) {
 	pgtest.Exec(t, conn, "BEGIN; LOCK item")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := Preflight(ctx, server.TCPDSN(), capture.KeylessReplicate)
+	_, err := Preflight(ctx, server.TCPDSN(), capture.KeylessReplicate, true)
 	testsupport.RequireNoError(t, err)
 }
 
@@ -40,7 +40,7 @@ func TestPreflightCountsTheSlotsOfRunningRelays(t *testing.T) {
 	pgtest.WaitUntil(t, "both slots are active", func() bool {
 		return pgtest.QueryValue[bool](t, conn, "SELECT bool_and(active) FROM pg_replication_slots")
 	})
-	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessReplicate)
+	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessReplicate, true)
 	if err != nil || report.Err() == nil || !strings.Contains(report.Err().Error(), "all are in use") {
 		t.Errorf("Preflight returned %+v, %v; expected a lack of slots", report, err)
 	}
@@ -48,7 +48,7 @@ func TestPreflightCountsTheSlotsOfRunningRelays(t *testing.T) {
 
 func runPreflight(t *testing.T, dsn string) Report {
 	t.Helper()
-	report, err := Preflight(t.Context(), dsn, capture.KeylessReplicate)
+	report, err := Preflight(t.Context(), dsn, capture.KeylessReplicate, true)
 	testsupport.RequireNoError(t, err)
 	return report
 }
@@ -94,7 +94,7 @@ func TestPreflightReportsCatalog(t *testing.T) {
 	testsupport.RequireNoError(t, report.Err())
 	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES",
 		"slipstream_00000000dead")
-	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessRefuse)
+	report, err := Preflight(t.Context(), server.TCPDSN(), capture.KeylessRefuse, true)
 	testsupport.RequireNoError(t, err)
 	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred")
 
@@ -121,7 +121,7 @@ func TestPreflightListsTablesThatAreBeingDropped(t *testing.T) {
 	pgtest.Exec(t, inspector, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1") // It stands for the snapshot of one long query.
 	pgtest.Exec(t, conn, "DROP TABLE keyless")
 	var report Report
-	if err := checkTables(t.Context(), inspector, &report, capture.KeylessReplicate); err != nil || len(report.AlteredTables) != 1 {
+	if err := checkTables(t.Context(), inspector, &report, capture.KeylessReplicate, true); err != nil || len(report.AlteredTables) != 1 {
 		t.Errorf("checkTables returned %v and %+v, expected one altered table", err, report)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // hasAllPublicationsSQL shows that set-up has created the publications, even if its schema has been dropped since.
-var hasAllPublicationsSQL = fmt.Sprintf("(SELECT count(*) = %d FROM pg_publication WHERE %s)", len(capture.PublicationNames), slot.IsOwnPublicationSQL)
+var hasAllPublicationsSQL = fmt.Sprintf("(SELECT count(*) = %d FROM pg_publication WHERE %s)", len(capture.PublicationNames), slot.IsStreamedPublicationSQL)
 
 // CompleteSetup follows a successful Setup, and creates the staging publications if a lock, such as that of pg_dump, has made
 // Setup omit them. It returns an error while that lock is held.

@@ -13,8 +13,8 @@ import (
 )
 
 // checkTables lists the tables that cannot be published, and those that Slipstream will alter.
-func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy capture.KeylessPolicy) error {
-	choices, err := capture.ListIdentityChoices(ctx, conn, policy)
+func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy capture.KeylessPolicy, isSourceWAL bool) error {
+	choices, err := capture.ListIdentityChoices(ctx, conn, policy, isSourceWAL)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func checkTables(ctx context.Context, conn *pgx.Conn, report *Report, policy cap
 	}
 	report.AlteredTables = append(report.AlteredTables, views...)
 
-	ineligible, err := capture.ListIneligibleTables(ctx, conn)
+	ineligible, err := capture.ListIneligibleTables(ctx, conn, isSourceWAL)
 	if err != nil {
 		return err
 	}

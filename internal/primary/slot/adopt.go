@@ -18,7 +18,7 @@ var (
 	// LogicalSlot excludes a slot that would take long to catch up, and one that can predate the publication:
 	// it would omit the earlier rows of a transaction that is still open.
 	LogicalSlot = Kind{`plugin = 'pgoutput' AND database = current_database() AND pg_current_wal_lsn() - confirmed_flush_lsn < 2 ^ 30
-		AND (SELECT bool_and(age(p.xmin) > age(s.catalog_xmin)) FROM pg_publication p WHERE ` + IsOwnPublicationSQL + `)`,
+		AND (SELECT bool_and(age(p.xmin) > age(s.catalog_xmin)) FROM pg_publication p WHERE ` + IsStreamedPublicationSQL + `)`,
 		"slot_name <> $1, restart_lsn DESC", "pg_copy_logical_replication_slot"}
 )
 

@@ -16,7 +16,7 @@ import (
 )
 
 // Claim records that the relay uses its slot for the database of conn, and with the nil UUID that it decodes the types of storedvalue.
-// It then has the unpublished tables with those types examined again, which slipstream.has_previous_decoder may have refused.
+// It then has the unpublished tables with those types or a virtual column examined again, which an earlier relay may have kept refused.
 func Claim(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	if _, err := conn.Exec(ctx, `
 		INSERT INTO slipstream.watermark (relay, id, counter)
@@ -29,7 +29,7 @@ func Claim(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	if _, err := conn.Exec(ctx, `
 		INSERT INTO slipstream.deferred_table
 		SELECT DISTINCT attrelid FROM pg_attribute, set_config('synchronous_commit', 'local', true)
-		WHERE atttypid = ANY (ARRAY(SELECT oid FROM pg_type t WHERE `+storedvalue.TypeCondition+`))
+		WHERE (attgenerated = 'v' OR atttypid = ANY (ARRAY(SELECT oid FROM pg_type t WHERE `+storedvalue.TypeCondition+`)))
 		  AND attrelid NOT IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE `+IsOwnPublicationSQL+`)`,
 	); err != nil {
 		return fmt.Errorf("have the tables with rounded types examined again: %w", err)

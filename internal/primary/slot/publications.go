@@ -12,8 +12,12 @@ import (
 	"slipstream/internal/sqltext"
 )
 
-// IsOwnPublicationSQL is a condition on pg_publication.
-var IsOwnPublicationSQL = "pubname = ANY ('{" + strings.Join(capture.PublicationNames, ",") + "}')"
+// These are conditions on pg_publication.
+var (
+	IsOwnPublicationSQL = "pubname = ANY ('{" + strings.Join(capture.OwnPublicationNames, ",") + "}')"
+	// IsStreamedPublicationSQL holds for those that pgoutput reads.
+	IsStreamedPublicationSQL = "pubname = ANY ('{" + strings.Join(capture.PublicationNames, ",") + "}')"
+)
 
 // EnablePublications returns the publications that the reader of slotName must use from now on.
 // They exclude the staging publications if the set-up or the slot's position is older than those.

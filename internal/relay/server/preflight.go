@@ -24,16 +24,15 @@ var sourceCapacities = map[string]string{
 
 // Preflight is setup.Preflight with the tables that a store refuses, and with what depends on the source that a new relay with config would choose.
 func Preflight(ctx context.Context, config Config) (setup.Report, error) {
-	report, err := setup.Preflight(ctx, config.PrimaryDSN, cmp.Or(config.KeylessTables, capture.KeylessReplicate))
+	name, reason, sourceErr := chooseSource(ctx, config.Source, config.PrimaryDSN)
+	report, err := setup.Preflight(ctx, config.PrimaryDSN, cmp.Or(config.KeylessTables, capture.KeylessReplicate), name == SourceWAL)
 	if err != nil || report.Err() != nil { // The fixes can change the choice.
 		return report, err
-	}
-	name, reason, err := chooseSource(ctx, config.Source, config.PrimaryDSN)
-	if err != nil && ctx.Err() == nil && !primary.IsUnavailable(err) {
-		report.AddProblem(setup.SeverityError, "Use --source auto or pgoutput.", "%v", err)
+	} else if sourceErr != nil && ctx.Err() == nil && !primary.IsUnavailable(sourceErr) {
+		report.AddProblem(setup.SeverityError, "Use --source auto or pgoutput.", "%v", sourceErr)
 		return report, nil
-	} else if err != nil {
-		return report, err
+	} else if sourceErr != nil {
+		return report, sourceErr
 	}
 	report.Source = &setup.SourceChoice{Name: name, Reason: reason, Capacity: sourceCapacities[name]}
 	if name == SourcePgoutput && config.Source != SourcePgoutput {

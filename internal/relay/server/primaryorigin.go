@@ -121,18 +121,20 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 		return err
 	}
 	o.isChecked = true
-	if err := o.replicaIdentities.UpdateAll(ctx, o.config.PrimaryDSN); err != nil { // The first seeds then have these tables.
-		o.config.Logger.Warn("cannot prepare a table without a key for replication", "error", err)
-	}
 	name, reason, err := chooseSource(ctx, o.config.Source, o.config.PrimaryDSN)
 	if err != nil {
 		return err
+	}
+	o.replicaIdentities.PreparesPgoutput = name == SourcePgoutput
+	if err := o.replicaIdentities.UpdateAll(ctx, o.config.PrimaryDSN); err != nil { // The first seeds then have these tables.
+		o.config.Logger.Warn("cannot prepare a table without a key for replication", "error", err)
 	}
 	return o.changeSource(name, reason)
 }
 
 func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
-	report, err := setup.Preflight(ctx, o.config.PrimaryDSN, o.replicaIdentities.Policy)
+	report, err := setup.Preflight(ctx, o.config.PrimaryDSN, o.replicaIdentities.Policy,
+		o.config.Source != SourcePgoutput && (o.config.Source == SourceWAL || o.identity.Source != SourcePgoutput))
 	if err != nil {
 		return fmt.Errorf("check the primary: %w", err)
 	}

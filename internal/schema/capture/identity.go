@@ -99,8 +99,9 @@ type IdentityChoice struct {
 	Reason string
 }
 
-// ListIdentityChoices returns the tables that have FULL from Slipstream, or would get it under policy. It does not need InstallSQL.
-func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessPolicy) ([]IdentityChoice, error) {
+// ListIdentityChoices returns the tables that have FULL from Slipstream, or would get it under policy. isSourceWAL applies to the next relay.
+// It does not need InstallSQL.
+func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessPolicy, isSourceWAL bool) ([]IdentityChoice, error) {
 	oids, err := listUserRelations(ctx, primary)
 	if err != nil {
 		return nil, err
@@ -108,7 +109,7 @@ func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessP
 	choices, err := pgclient.QueryRows(ctx, primary, pgx.RowToStructByPos[IdentityChoice], `
 		SELECT oid, `+tableNameSQL+`, present = 'f', expected = 'f',
 			coalesce(split_part(reason, ';', 1), '')
-		FROM (`+readSQL("replica_identity")+`) listed WHERE 'f' IN (present, expected) ORDER BY 2`,
+		FROM (`+readAssumingSQL(isSourceWAL, "replica_identity")+`) listed WHERE 'f' IN (present, expected) ORDER BY 2`,
 		oids, policy == KeylessReplicate)
 	if err != nil {
 		return nil, fmt.Errorf("check the tables' replica identities: %w", err)

@@ -15,14 +15,22 @@ import (
 var sqlFiles embed.FS
 
 // readSQL returns scripts that need none of the installed functions in place of a query.
-func readSQL(names ...string) string {
-	return expandSQL(names, readExtensionSQL("managed_tables"), readExtensionSQL("convertible_table"), "false")
+func readSQL(names ...string) string { return readAssumingSQL(false, names...) }
+
+// readAssumingSQL is readSQL for a primary whose next relay has the WAL source, or the other one.
+func readAssumingSQL(isSourceWAL bool, names ...string) string {
+	return expandSQL(names, "/* managed tables */", readExtensionSQL("managed_tables"),
+		"/* is convertible table */", readExtensionSQL("convertible_table"), "/* has previous decoder */", "false",
+		"/* allows wal-only tables */", fmt.Sprintf("(%t AND %s)", isSourceWAL, script.Read(sqlFiles, "has_no_pgoutput_relay")),
+		"/* is in wrong publication */", "false")
 }
 
 // readInstallationSQL keeps the queries about extensions out of the plans of eligibility.sql, which each command executes several times.
 func readInstallationSQL() string {
-	return expandSQL(primaryScripts, "SELECT * FROM slipstream.list_managed_relations($1)", "slipstream.is_convertible_table(c.oid)",
-		"slipstream.has_previous_decoder()")
+	return expandSQL(primaryScripts, "/* managed tables */", "SELECT * FROM slipstream.list_managed_relations($1)",
+		"/* is convertible table */", "slipstream.is_convertible_table(c.oid)", "/* has previous decoder */", "slipstream.has_previous_decoder()",
+		"/* allows wal-only tables */", "slipstream.allows_wal_only_tables()",
+		"/* is in wrong publication */", "slipstream.is_in_wrong_publication(c.oid, identity.is_full)")
 }
 
 func readExtensionSQL(name string) string {
@@ -30,20 +38,21 @@ func readExtensionSQL(name string) string {
 	return passive.Replace(strings.ReplaceAll(script.Read(sqlFiles, name), "/* hooking extensions */", script.Read(sqlFiles, "hooking_extensions")))
 }
 
-func expandSQL(names []string, managedTables, isConvertibleTable, hasPreviousDecoder string) string {
-	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
+// expandSQL takes the placeholders of eligibility.sql that depend on the installation, each followed by its text.
+func expandSQL(names []string, replacements ...string) string {
+	publications, staging := strings.Join(OwnPublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
 	eligibility := script.Read(sqlFiles, "eligibility")
 	expanded := strings.NewReplacer("/* eligibility query */", eligibility,
 		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
-	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
+	return strings.NewReplacer(append(replacements, "/* publications */", publications, "/* staging publications */", staging,
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
-		"/* managed tables */", managedTables, "/* is convertible table */", isConvertibleTable, "/* has previous decoder */", hasPreviousDecoder,
+		"/* wal publication */", WALPublicationName, "/* has no pgoutput relay */", script.Read(sqlFiles, "has_no_pgoutput_relay"),
 		"/* managed tables query */", readExtensionSQL("managed_tables"), "/* hooking extensions */", readExtensionSQL("hooking_extensions"),
 		"/* convertible table condition */", readExtensionSQL("convertible_table"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
-	).Replace(expandIdentity(expanded, eligibility))
+	)...).Replace(expandIdentity(expanded, eligibility))
 }
 
 // primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
@@ -53,7 +62,7 @@ var primaryScripts = []string{
 	"expression_trees", "libraries", "extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
 	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
 	"primary_constraints", "primary_managed",
-	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
+	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_wal_only", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
 	"primary_unreported", "primary_identity", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe",
 	"primary_upgrade", "primary_activate",
@@ -108,15 +117,16 @@ const (
 const tableNameSQL = `(SELECT format('%I.%I', nspname, relname) FROM pg_catalog.pg_class c
 	JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = listed.oid)`
 
-// ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
-func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
+// ListIneligibleTables returns the tables that cannot be replicated. isSourceWAL applies to the next relay.
+// It does not need InstallSQL.
+func ListIneligibleTables(ctx context.Context, primary *pgx.Conn, isSourceWAL bool) ([]IneligibleTable, error) {
 	oids, err := listUserRelations(ctx, primary)
 	if err != nil {
 		return nil, err
 	}
 	rows, _ := primary.Query(ctx, `
 		SELECT `+tableNameSQL+`, reason, cause
-		FROM (`+readSQL("eligibility")+`) listed WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
+		FROM (`+readAssumingSQL(isSourceWAL, "eligibility")+`) listed WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[IneligibleTable])
 	if err != nil {
 		return nil, fmt.Errorf("check which tables can be replicated: %w", err)

@@ -14,6 +14,12 @@ var PublicationNames = append([]string{PublicationName}, listStagingPublications
 // GeneratedPublicationName has the tables whose rows include their stored generated columns.
 var GeneratedPublicationName = PublicationNames[len(PublicationNames)-1]
 
+// WALPublicationName has the tables that only the WAL source delivers (sql/primary_wal_only.sql). pgoutput does not read it.
+const WALPublicationName = PublicationName + "_wal"
+
+// OwnPublicationNames are PublicationNames and WALPublicationName.
+var OwnPublicationNames = append([]string{WALPublicationName}, PublicationNames...)
+
 func listStagingPublications() []string {
 	names := make([]string, stagingPublicationCount)
 	for index := range names {

@@ -66,7 +66,7 @@ func Expand(sql string) string {
 	return strings.NewReplacer("/* type oids */", readFile(commonFiles, "type_oids"), "/* fixed settings */", FormatSettings("\n    SET ", ""),
 		"/* result settings */", strings.Join(ResultSettings, ","),
 		"/* is stored type */", storedvalue.TypeCondition, "/* rounded text code */", storedvalue.RoundedTextCode,
-		"/* stored type reason */", storedvalue.PublishedReason,
+		"/* is stored array */", storedvalue.ArrayCondition, "/* stored type reason */", storedvalue.PublishedReason,
 		"/* function behavior */", readFile(commonFiles, "function_behavior")).Replace(sql)
 }
 

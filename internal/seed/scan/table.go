@@ -193,12 +193,12 @@ func divideBlocks(blockCount, totalBytes int64) []BlockRange {
 
 // IsStored reports whether the column at index travels as package storedvalue defines.
 func (t *Table) IsStored(index int) bool {
-	return index < len(t.StoredLengths) && t.StoredLengths[index] > 0
+	return index < len(t.StoredLengths) && t.StoredLengths[index] != 0
 }
 
 // HasStoredColumn reports whether IsStored holds for a column.
 func (t *Table) HasStoredColumn() bool {
-	return slices.ContainsFunc(t.StoredLengths, func(length int16) bool { return length > 0 })
+	return slices.ContainsFunc(t.StoredLengths, func(length int16) bool { return length != 0 })
 }
 
 // FormatValue returns the element of a select list that reads the column at index exactly. The output and send

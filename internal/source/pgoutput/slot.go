@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -102,16 +101,20 @@ func checkSlot(ctx context.Context, conn *pgconn.PgConn, name string, after chan
 	}
 }
 
-// createSlot creates the slot and returns its consistent point. The server first waits for every
-// transaction that has written and is still open.
-func createSlot(ctx context.Context, conn *pgconn.PgConn, name string) (change.Position, error) {
+// createSlot waits for every transaction that has written and is still open.
+func (s *logicalSource) createSlot(ctx context.Context, conn *pgconn.PgConn) error {
+	notice := time.AfterFunc(slotCreationLogDelay, func() {
+		s.config.Logger.Info("slot creation waits for open write transactions on the primary to end; see pg_stat_activity and pg_prepared_xacts",
+			"slot", s.config.SlotName)
+	})
+	defer notice.Stop()
 	options := "NOEXPORT_SNAPSHOT"
 	if primary.GetMajorVersion(conn) >= failoverMajorVersion {
 		options = "(SNAPSHOT 'nothing', FAILOVER true)"
 	}
-	result, err := pglogrepl.ParseCreateReplicationSlot(conn.Exec(ctx, fmt.Sprintf(`CREATE_REPLICATION_SLOT "%s" LOGICAL %s %s`, name, pluginName, options)))
-	if err != nil {
-		return 0, fmt.Errorf("create replication slot %s: %w", name, err)
+	command := fmt.Sprintf(`CREATE_REPLICATION_SLOT "%s" LOGICAL %s %s`, s.config.SlotName, pluginName, options)
+	if _, err := conn.Exec(ctx, command).ReadAll(); err != nil {
+		return fmt.Errorf("create replication slot %s: %w", s.config.SlotName, err)
 	}
-	return change.ParsePosition(result.ConsistentPoint)
+	return nil
 }

@@ -93,25 +93,32 @@ func (s *logicalSource) Initialize(ctx context.Context) (change.History, change.
 	defer primary.Close(conn)
 	session := primary.NewSession(s.config.PrimaryDSN)
 	defer session.Close()
-	var adoptedAt change.Position
+	var isAdopted bool
 	err = session.Run(ctx, startTimeout, func(ctx context.Context, sqlConn *pgx.Conn) (err error) {
-		adoptedAt, err = s.adoptSlot(ctx, conn, sqlConn)
+		isAdopted, err = s.adoptSlot(ctx, conn, sqlConn)
 		return err
 	})
 	if err != nil {
 		return change.History{}, 0, err
 	}
-	s.durable.Store(0)
-	if adoptedAt != 0 {
-		return lineage.History, adoptedAt, nil
+	if s.durable.Store(0); !isAdopted {
+		if err := s.createSlot(ctx, conn); err != nil {
+			return change.History{}, 0, err
+		}
 	}
-
-	notice := time.AfterFunc(slotCreationLogDelay, func() {
-		s.config.Logger.Info("slot creation waits for open write transactions on the primary to end; see pg_stat_activity and pg_prepared_xacts",
-			"slot", s.config.SlotName)
+	if err := slot.WithdrawWALOnlyTables(ctx, session, s.config.Logger); err != nil {
+		return change.History{}, 0, err
+	}
+	// The log starts at the end of the WAL, after that withdrawal. Also, a relay without a log cannot tell whether the primary was
+	// restored from a disk copy, so it must not offer to continue a replica's earlier position.
+	var position change.Position
+	err = session.Run(ctx, startTimeout, func(ctx context.Context, sqlConn *pgx.Conn) (err error) {
+		position, _, err = primary.MarkWAL(ctx, sqlConn)
+		return err
 	})
-	defer notice.Stop()
-	position, err := createSlot(ctx, conn, s.config.SlotName)
+	if isAdopted {
+		s.adoptedAt = position
+	}
 	return lineage.History, position, err
 }
 

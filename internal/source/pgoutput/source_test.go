@@ -38,13 +38,14 @@ func (h *harness) assertRunFails(history change.History, after change.Position, 
 func TestResumeDeliversEachCommitOnce(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, itemsDDL)
+	initial := h.getConfirmed()
 	for round := range 4 {
 		h.exec(insertItems(2*round, 2*round))
 		h.start()
 		h.exec(insertItems(2*round+1, 2*round+1))
 		h.assertTableMatches("items")
 		if round == 1 {
-			if confirmed := h.getConfirmed(); confirmed != h.initial.String() {
+			if confirmed := h.getConfirmed(); confirmed != initial {
 				t.Errorf("the slot advanced to %s without Confirm", confirmed)
 			}
 			h.confirmAll()

@@ -245,12 +245,12 @@ func TestMissingValuesFromSnapshot(t *testing.T) {
 func TestValueWithoutConversionMarksOnlyItsRow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)
-	f.exec(`CREATE EXTENSION isn;
-		CREATE TABLE grants (id int PRIMARY KEY, permission aclitem, books isbn[], note text); CALL publish('grants');
+	f.exec(`CREATE EXTENSION isn; CREATE TYPE shelf AS (book isbn);
+		CREATE TABLE grants (id int PRIMARY KEY, permission aclitem, books shelf, note text); CALL publish('grants');
 		CREATE TABLE unpublished (id int); ALTER TABLE unpublished ADD books isbn[] DEFAULT '{978-0-393-04002-9}'`)
 	testsupport.RequireNoError(t, CheckSupport(t.Context(), f.dsn))
 	f.startDecoder()
-	f.exec("INSERT INTO grants VALUES (1, NULL, NULL, 'a'), (2, 'postgres=r/postgres', NULL, 'b'), (3, NULL, '{978-0-393-04002-9}', 'c')",
+	f.exec("INSERT INTO grants VALUES (1, NULL, NULL, 'a'), (2, 'postgres=r/postgres', NULL, 'b'), (3, NULL, '(978-0-393-04002-9)', 'c')",
 		"INSERT INTO grants VALUES (4, 'postgres=r/postgres', NULL, 'd') ON CONFLICT DO NOTHING",
 		"ALTER TABLE grants REPLICA IDENTITY FULL", "UPDATE grants SET permission = NULL WHERE id = 2",
 		"INSERT INTO grants (id, note) VALUES (5, 'e')")

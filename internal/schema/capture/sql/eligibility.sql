@@ -16,10 +16,14 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
     WHEN bad_column.refusal IS NOT NULL THEN bad_column.refusal
     WHEN c.relkind = 'm' THEN NULL
     -- From version 18 on, a publication makes UPDATE and DELETE fail unless it sends the generated columns of the replica identity.
-    -- It cannot send virtual ones.
-    WHEN (c.relreplident = 'f' OR c.relreplident = 'd' AND (key.columns IS NULL OR key.refusal IS NOT NULL)) AND EXISTS (
+    -- It cannot send virtual ones: see primary_wal_only.sql.
+    WHEN CASE WHEN (c.relreplident = 'f' OR c.relreplident = 'd' AND (key.columns IS NULL OR key.refusal IS NOT NULL)) AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped OFFSET 0)
-        THEN ARRAY['generated_identity', 'it has a virtual generated column, so it needs an ordinary primary key as its replica identity']
+        THEN NOT /* allows wal-only tables */ END
+        THEN ARRAY['generated_identity',
+            'it has a virtual generated column, so it needs an ordinary primary key as its replica identity, or the source wal on every relay']
+    WHEN (c.relreplident = 'f' OR c.relreplident <> 'n' AND key.columns IS NOT NULL AND key.refusal IS NULL) AND /* is in wrong publication */
+        THEN ARRAY['wrong_publication', 'it is waiting to be published']
     WHEN c.relreplident = 'f' AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped OFFSET 0) AND EXISTS (
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */)
@@ -34,6 +38,7 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
 FROM (SELECT coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
     publisher(role_name)
 CROSS JOIN pg_catalog.pg_class c
+CROSS JOIN LATERAL (SELECT c.relreplident = 'f') identity(is_full)
 LEFT JOIN (/* managed tables */) managed ON managed.oid = c.oid
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE
@@ -59,7 +64,7 @@ LEFT JOIN LATERAL (
       AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
     OFFSET 0) key ON true
 LEFT JOIN LATERAL (
-    -- A type without a send function travels as text, which is impossible inside a container.
+    -- A type without a send function travels as text, which is impossible inside a container. Some arrays travel as stored bytes.
     WITH RECURSIVE used(column_name, type_oid, is_nested) AS (
         SELECT attname, atttypid, false FROM pg_catalog.pg_attribute
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
@@ -67,7 +72,7 @@ LEFT JOIN LATERAL (
         SELECT column_name, part.oid, is_nested OR t.typtype <> 'd' AND t.oid <> 'pg_catalog.xml[]'::regtype
         FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (
             SELECT t.typbasetype WHERE t.typtype = 'd'
-            UNION ALL SELECT t.typelem WHERE t.typelem <> 0 AND t.typlen = -1
+            UNION ALL SELECT t.typelem WHERE CASE WHEN t.typelem <> 0 AND t.typlen = -1 THEN is_nested OR NOT /* is stored array */ END
             UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE t.typtype = 'r' AND rngtypid = t.oid
             UNION ALL SELECT rngtypid FROM pg_catalog.pg_range WHERE t.typtype = 'm' AND rngmultitypid = t.oid
             UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute
@@ -85,6 +90,8 @@ LEFT JOIN LATERAL (
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format'
+        WHEN CASE WHEN NOT is_nested AND c.relkind = 'r' AND t.oid >= 16384 AND t.typelem <> 0 AND /* is stored array */
+            THEN NOT /* allows wal-only tables */ END THEN 'which has no binary format, so it needs the source wal on every relay'
         WHEN CASE WHEN t.oid >= 16384 AND /* is stored type */ THEN /* has previous decoder */ END
             THEN 'which a relay of the previous release cannot decode; upgrade every relay, or drop its slot and alter the table' END) p(problem)
     -- A value that cannot be decoded comes first: see is_comparison_refusal.

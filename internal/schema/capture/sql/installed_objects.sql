@@ -11,6 +11,10 @@ UNION ALL
 -- Relays of earlier releases compare their own result with the recorded one, so intact staging publications add no row.
 SELECT 'publication slipstream', tableoid, tableoid, '1', 'staging' FROM slipstream.capture_state s WHERE to_jsonb(s) ->> 'staging_versions' <> (/* staging versions */)
 UNION ALL
+SELECT 'publication slipstream', tableoid, tableoid, '2', 'wal' FROM pg_proc
+WHERE proname = 'create_wal_publication' AND pronamespace = to_regnamespace('slipstream')
+  AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '/* wal publication */')
+UNION ALL
 SELECT 'the publication of table ' || prrelid::regclass, tableoid, oid, xmin, concat_ws(' ', oid, xmin) FROM pg_publication_rel
 WHERE prrelid IN ('slipstream.heartbeat'::regclass, 'slipstream.schema_change'::regclass)
   AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')

@@ -51,7 +51,7 @@ BEGIN
     INSERT INTO slipstream.capture_state (ownership_hash, oldest_xid)
     SELECT slipstream.hash_ownership(), pg_snapshot_xmin(snapshot) WHERE NOT EXISTS (SELECT FROM slipstream.capture_state);
 
-    PERFORM slipstream.create_staging_publications(alteration IS NOT NULL);
+    PERFORM slipstream.create_staging_publications(alteration IS NOT NULL), slipstream.create_wal_publication(alteration IS NOT NULL);
     IF alteration IS NOT NULL THEN
         PERFORM slipstream.restore_publication('{slipstream.heartbeat,slipstream.schema_change}');
         -- A new slot and close_gap both wait for running writers, so this needs no lock that blocks them.

@@ -14,7 +14,7 @@ BEGIN
         PERFORM slipstream.move_staged_tables(true); -- The command can name them.
     END IF;
     FOREACH table_oid IN ARRAY slipstream.filter_relations(ARRAY(SELECT to_regclass(parts[1])::oid
-        FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream(?:_staging_\d+)?"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
+        FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream(?:_staging_\d+|_wal)?"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
         WHERE pubname = 'slipstream' AND pg_has_role(slipstream.get_session_role(), pubowner, 'MEMBER')), 'r')
     LOOP
         -- This is the command's own lock. It keeps a relay from publishing the table first.

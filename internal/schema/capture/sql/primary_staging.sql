@@ -21,6 +21,9 @@ END $$;
 -- the generated columns. Replicas also need those that can differ between sessions: each has its own time zones and libraries of extensions.
 CREATE OR REPLACE FUNCTION slipstream.choose_publication(table_oid oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    IF slipstream.is_wal_only(table_oid, (SELECT relreplident = 'f' FROM pg_class WHERE oid = table_oid)) THEN
+        RETURN '/* wal publication */';
+    END IF;
     RETURN coalesce((SELECT slipstream.get_generated_publication() FROM (
             SELECT adbin::text FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
             WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped OFFSET 0) e(tree)
@@ -33,7 +36,8 @@ END $$;
 -- Whether a published table belongs in the publication of get_generated_publication, and can be moved there.
 CREATE OR REPLACE FUNCTION slipstream.lacks_generated_columns(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF slipstream.choose_publication(table_oid) = 'slipstream' THEN
+    IF slipstream.choose_publication(table_oid) IS DISTINCT FROM slipstream.get_generated_publication()
+            OR '/* wal publication */' = ANY (slipstream.list_publications_in_snapshot(table_oid)) THEN -- That needs a lock against writers.
         RETURN false;
     END IF;
     RETURN slipstream.is_published_in_snapshot(table_oid) AND slipstream.choose_publication(table_oid) <> ALL (slipstream.list_publications_in_snapshot(table_oid))
@@ -146,13 +150,14 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     publication name := nullif(current_setting('slipstream.staging_publication', true), '');
+    chosen name;
     needs_empty boolean;
     is_enabled constant boolean := slipstream.is_staging_enabled();
 BEGIN
-    IF slipstream.get_generated_publication() IS NOT NULL
-            AND slipstream.read_catalogs(format('slipstream.choose_publication(%s)', table_oid)) <> '"slipstream"' THEN
-        IF NOT is_enabled OR NOT slipstream.try_alter_publication(slipstream.get_generated_publication(), 'ADD', ARRAY[table_oid]) THEN
-            RAISE lock_not_available USING MESSAGE = format('publication %s is not available', slipstream.get_generated_publication());
+    chosen := slipstream.read_catalogs(format('slipstream.choose_publication(%s)', table_oid)) #>> '{}';
+    IF chosen <> 'slipstream' THEN
+        IF NOT is_enabled OR NOT slipstream.try_alter_publication(chosen, 'ADD', ARRAY[table_oid]) THEN
+            RAISE lock_not_available USING MESSAGE = format('publication %s is not available', chosen);
         END IF;
         RETURN;
     ELSIF NOT is_enabled THEN

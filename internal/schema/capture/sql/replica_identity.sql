@@ -6,7 +6,7 @@ SELECT c.oid, c.relreplident AS present, CASE
     WHEN key.is_valid AND foreign_publication.rejects_full THEN 'd'
     WHEN $2 AND c.oid = ANY (ARRAY(
         SELECT oid FROM (/* eligibility under FULL */) e WHERE reason IS NULL OR cause = 'wrong_publication')) THEN
-        CASE WHEN under_default.reason IS NULL THEN 'd' ELSE 'f' END
+        CASE WHEN under_default.reason IS NULL OR under_default.cause = 'wrong_publication' THEN 'd' ELSE 'f' END
     ELSE 'd' END::"char" AS expected,
     under_default.reason, key.is_valid AS has_key
 FROM (/* eligibility under DEFAULT */) under_default
@@ -14,8 +14,9 @@ CROSS JOIN LATERAL (SELECT oid, relkind, relreplident FROM pg_catalog.pg_class W
 CROSS JOIN LATERAL (SELECT EXISTS (
     SELECT FROM pg_catalog.pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate AND indisvalid OFFSET 0)) key(is_valid)
 CROSS JOIN LATERAL (
-    SELECT count(*) > 0 AS has_table, bool_or(member.has_column_list OR to_jsonb(p) ->> 'pubgencols' <> 's' AND EXISTS (
-        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)) AS rejects_full
+    SELECT count(*) > 0 AS has_table, bool_or(member.has_column_list OR EXISTS (
+        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
+            AND (attgenerated = 'v' OR attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' <> 's') OFFSET 0)) AS rejects_full
     FROM pg_catalog.pg_publication p,
         LATERAL (SELECT c.oid || ARRAY(SELECT relid::oid FROM pg_catalog.pg_partition_ancestors(c.oid)) OFFSET 0) lineage(oids),
         LATERAL (SELECT count(*) > 0, bool_or(to_jsonb(r) ->> 'prattrs' IS NOT NULL) FROM pg_catalog.pg_publication_rel r

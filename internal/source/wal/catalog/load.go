@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
+	"slipstream/internal/storedvalue"
 )
 
 // Files holds the file of each replayed catalog.
@@ -130,7 +131,8 @@ func (c *Catalog) readMissingValues(ctx context.Context, conn *pgx.Conn) error {
 	})
 	rows, _ = conn.Query(ctx, `
 		SELECT attrelid, attnum, CASE WHEN atttypid <> ALL ($1) THEN NULL
-			WHEN (SELECT typsend::oid FROM pg_type WHERE oid = atttypid) = 0 THEN array_send(attmissingval::text::text[]) ELSE anyarray_send(attmissingval) END
+			WHEN (SELECT typsend::oid = 0 OR `+storedvalue.ArrayCondition+` FROM pg_type t WHERE oid = atttypid)
+				THEN array_send(attmissingval::text::text[]) ELSE anyarray_send(attmissingval) END
 		FROM pg_attribute WHERE attmissingval IS NOT NULL`, typeOIDs)
 	var relation uint32
 	var number int16

@@ -190,13 +190,14 @@ func (v *view) hasPublication() bool {
 }
 
 func (v *view) isOwnPublication(publication *row) bool {
-	return slices.Contains(capture.PublicationNames, v.getName(publication, publicationName))
+	return slices.Contains(capture.OwnPublicationNames, v.getName(publication, publicationName))
 }
 
 func (v *view) isPublished(class *row) bool { return v.isMember(class, v.isOwnPublication) }
 
 func (v *view) isGeneratedPublication(publication *row) bool {
-	return v.getName(publication, publicationName) == capture.GeneratedPublicationName
+	name := v.getName(publication, publicationName)
+	return name == capture.GeneratedPublicationName || name == capture.WALPublicationName
 }
 
 func (v *view) isMember(class *row, isSelected func(publication *row) bool) bool {

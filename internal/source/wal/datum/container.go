@@ -66,6 +66,9 @@ func ReadOnlyElement(payload []byte, element Storage) ([]byte, error) {
 
 // NewArray returns the conversion of an array type.
 func NewArray(storage Storage, element *Type) *Type {
+	if element.hasStoredArrays {
+		return &Type{Storage: storage, convert: formatStoredArray, nestingErr: element.nestingErr}
+	}
 	element = element.getNested()
 	return &Type{Storage: storage, unsupported: element.unsupported, convert: func(output, payload []byte) ([]byte, error) {
 		parsed, err := parseArray(payload)

@@ -161,6 +161,8 @@ type Type struct {
 	unsupported error
 	// nestingErr is set for a type that is converted to text, which no container's send format can hold.
 	nestingErr error
+	// hasStoredArrays is set if the arrays of such a type travel as package storedvalue defines.
+	hasStoredArrays bool
 }
 
 type shortcut uint8

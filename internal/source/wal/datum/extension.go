@@ -53,7 +53,7 @@ func NewTextOnly(storage Storage, name string, oid uint32) *Type {
 		return NewUnsupported(storage, name, oid)
 	}
 	nestingErr := fmt.Errorf("%w %s (OID %d) inside another type: it has no send function", ErrUnsupportedType, name, oid)
-	return &Type{Storage: storage, convert: known.convert, nestingErr: nestingErr}
+	return &Type{Storage: storage, convert: known.convert, nestingErr: nestingErr, hasStoredArrays: storedvalue.IsElement(name)}
 }
 
 // ListExtensionTypes returns the names of the extensions' types that have a conversion, and the extension of each.

@@ -15,6 +15,16 @@ func formatStoredBytes(output, payload []byte) ([]byte, error) {
 	return hex.AppendEncode(append(output, storedvalue.Prefix...), payload), nil
 }
 
+// formatStoredArray is formatStoredBytes for an array.
+func formatStoredArray(output, payload []byte) ([]byte, error) {
+	const oidStart, oidEnd = 8, 12
+	if _, err := parseArray(payload); err != nil {
+		return nil, err
+	}
+	output = append(hex.AppendEncode(append(output, storedvalue.Prefix...), payload[:oidStart]), "00000000"...)
+	return hex.AppendEncode(output, payload[oidEnd:]), nil
+}
+
 // formatISN writes a number of the extension isn, whose lowest bit marks a corrected check digit. Unlike pgoutput, it always writes
 // the 13 digits without hyphens, which every type of that extension accepts. The hyphens need tables that change with each release.
 func formatISN(output, payload []byte) ([]byte, error) {
