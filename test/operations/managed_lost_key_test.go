@@ -14,14 +14,26 @@ func TestLostKeyFailsNoUpdateWithoutSuperuser(t *testing.T) {
 	server := pgtest.StartPrimary(t, nil)
 	conn, job := server.Open(t), server.Open(t)
 	pgtest.Exec(t, conn, managedFixture)
-	pgtest.Exec(t, conn, "SET ROLE app; CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY)")
-	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
+	pgtest.Exec(t, conn, "SET ROLE app; CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY);"+
+		"CREATE TABLE d (id int PRIMARY KEY)")
+	dsn := server.TCPDSN() + "&user=administrator"
+	resetIdentities := func() error {
+		return (&setup.IdentityUpdater{Policy: capture.KeylessRefuse}).UpdateAll(t.Context(), dsn)
+	}
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), dsn))
+	testsupport.RequireNoError(t, resetIdentities())
 
 	pgtest.Exec(t, job, "BEGIN; SET ROLE app; CREATE TABLE staging (id int PRIMARY KEY)")
 	pgtest.Exec(t, conn, "ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 1")
 
 	pgtest.Exec(t, job, "ALTER TABLE b DROP CONSTRAINT b_pkey")
-	_, err := conn.Exec(t.Context(), "ALTER TABLE c DROP CONSTRAINT c_pkey; UPDATE c SET id = 1")
+	pgtest.Exec(t, conn, "ALTER TABLE c DROP CONSTRAINT c_pkey; UPDATE c SET id = 1")
+	_, err := conn.Exec(t.Context(), "ALTER TABLE d REPLICA IDENTITY NOTHING; UPDATE d SET id = 1")
+	pgtest.Exec(t, job, "COMMIT")
+	pgtest.WaitUntil(t, "table c is unpublished and has the default identity", func() bool {
+		return resetIdentities() == nil && pgtest.QueryValue[bool](t, conn, `SELECT relreplident = 'd'
+			AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = c.oid) FROM pg_class c WHERE relname = 'c'`)
+	})
 	if pgtest.QueryValue[int](t, conn, "SELECT current_setting('server_version_num')::int") < 150000 { // It does not lock the publication.
 		testsupport.RequireNoError(t, err)
 		return
@@ -81,4 +93,13 @@ func TestConcurrentGeneratedColumnsFailNoUpdateWithoutSuperuser(t *testing.T) {
 		return
 	}
 	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", `cannot update table "b"`, err)
+}
+
+func TestInaccessibleSchemaCostsOnlyItsTables(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	pgtest.Exec(t, server.Open(t), managedFixture+"; CREATE SCHEMA hidden CREATE TABLE a (id int PRIMARY KEY); ALTER TABLE hidden.a OWNER TO app")
+	dsn := server.TCPDSN() + "&user=administrator"
+	expectOutput(t, []string{"preflight", "--primary", dsn}, 0, "GRANT USAGE ON SCHEMA hidden TO administrator", "refused: 2")
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), dsn))
 }

@@ -51,6 +51,10 @@ var catalogChecks = []struct {
 		           current_user, c.relowner::regrole, string_agg(format('%I.%I', nspname, relname), ', ' ORDER BY nspname, relname)),
 		       'Give them another owner, or read them from the primary.'
 		` + userTablesSQL + ` AND NOT pg_has_role(c.relowner, 'USAGE') AND (SELECT rolsuper FROM pg_roles WHERE oid = c.relowner) GROUP BY c.relowner`},
+	{SeverityWarning, `
+		SELECT format('role %I lacks USAGE on schema %I, so it can neither publish, copy nor unpublish its %s tables', current_user, nspname, count(*)),
+		       format('GRANT USAGE ON SCHEMA %I TO %I;', nspname, current_user)
+		` + userTablesSQL + ` AND pg_has_role(c.relowner, 'USAGE') AND NOT has_schema_privilege(n.oid, 'USAGE') GROUP BY nspname`},
 	{SeverityError, `
 		SELECT format('row-level security hides rows of table %s from role %I, so it cannot be copied', c.oid::regclass, current_user),
 		       format('ALTER ROLE %I BYPASSRLS;', current_user)

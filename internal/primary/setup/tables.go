@@ -89,10 +89,10 @@ func (r *Report) CompleteRefusals(ctx context.Context, conn *pgx.Conn) error {
 // GenericTableFix is the fix of a refusal that has no better one.
 const GenericTableFix = "Change the table, or read it from the primary."
 
-// suggestFix returns "" for a table that catalogChecks reports with the others of its owner.
+// suggestFix returns "" for a table that catalogChecks reports with the others of its owner or schema.
 func suggestFix(table capture.IneligibleTable) string {
 	switch table.Cause {
-	case capture.CauseOwner:
+	case capture.CauseOwner, capture.CauseSchema:
 		return ""
 	case capture.CauseManaged:
 		return "Read it from the primary. If the extension changes no query's result, name it in slipstream_capture.passive_extensions."

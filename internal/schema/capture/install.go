@@ -105,6 +105,7 @@ const (
 	CauseManaged           RefusalCause = "managed_by_extension"
 	CauseConvertible       RefusalCause = "convertible_table"
 	CauseOwner             RefusalCause = "owner"
+	CauseSchema            RefusalCause = "schema"
 	CauseUnpopulated       RefusalCause = "unpopulated"
 	CauseUnlogged          RefusalCause = "unlogged"
 	CauseGeneratedIdentity RefusalCause = "generated_identity"

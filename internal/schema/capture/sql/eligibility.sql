@@ -13,6 +13,9 @@ SELECT oid, refusal[2] AS reason, key, refusal[1] AS cause FROM (SELECT c.oid, C
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */) OFFSET 0)
         THEN ARRAY['owner',
             format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)]
+    WHEN NOT pg_catalog.has_schema_privilege(publisher.role_name, c.relnamespace, 'USAGE') AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */) OFFSET 0)
+        THEN ARRAY['schema', format('Slipstream''s role %I on the primary lacks USAGE on its schema', publisher.role_name)]
     WHEN bad_column.refusal IS NOT NULL THEN bad_column.refusal
     WHEN c.relkind = 'm' THEN NULL
     -- From version 18 on, a publication makes UPDATE and DELETE fail unless it sends the generated columns of the replica identity.

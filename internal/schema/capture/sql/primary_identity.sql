@@ -38,6 +38,16 @@ BEGIN
     END IF;
 END $$;
 
+-- Those of the tables that have lost their key and cannot be unpublished now. They get FULL in spite of the policy, until a relay resets it.
+CREATE OR REPLACE FUNCTION slipstream.list_stranded_tables(oids oid[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF slipstream.replicates_keyless_tables() IS NOT TRUE AND NOT has_table_privilege('pg_publication_rel', 'DELETE') THEN
+        RETURN QUERY SELECT table_oid FROM slipstream.choose_replica_identities(oids, true)
+        WHERE present_identity = 'd' AND expected_identity = 'f' AND NOT has_valid_key
+          AND true IN (SELECT slipstream.is_publication_locked(name) FROM unnest(slipstream.list_publications_in_snapshot(table_oid)) name);
+    END IF;
+END $$;
+
 -- Whether the running statements can set the table's identity to FULL. PostgreSQL writes nothing if it has that already, and
 -- does not show the clauses of a command to SQL. A false match leaves the table under FULL for good.
 CREATE OR REPLACE FUNCTION slipstream.is_full_identity_requested(table_name name, statements text) RETURNS boolean
@@ -67,7 +77,8 @@ BEGIN
         RETURN '[]';
     END IF;
     RETURN (WITH change AS MATERIALIZED (
-            SELECT * FROM slipstream.list_identity_changes(candidates) UNION ALL SELECT unnest(chosen_by_owner), NULL, NULL)
+            SELECT * FROM slipstream.list_identity_changes(candidates) UNION ALL SELECT unnest(chosen_by_owner), NULL, NULL
+            UNION ALL SELECT slipstream.list_stranded_tables(candidates), 'f', false)
         SELECT coalesce(jsonb_agg(to_jsonb(change) || jsonb_build_object('is_published', slipstream.is_published_in_snapshot(table_oid),
             'is_partition', (SELECT relispartition FROM pg_class WHERE oid = table_oid)) ORDER BY table_oid), '[]')
         FROM change WHERE table_oid IN (

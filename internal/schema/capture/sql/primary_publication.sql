@@ -115,6 +115,15 @@ BEGIN
     RETURN member_oid IS NOT NULL;
 END $$;
 
+-- Whether ALTER PUBLICATION would wait for another transaction.
+CREATE OR REPLACE FUNCTION slipstream.is_publication_locked(publication name) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_locks WHERE locktype = 'object' AND classid = 'pg_publication'::regclass
+        AND objid = (SELECT oid FROM pg_publication WHERE pubname = publication)
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        HAVING count(*) > 0 AND bool_or(pid = pg_backend_pid()) IS NOT TRUE AND bool_or(mode = 'AccessExclusiveLock'));
+END $$;
+
 -- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends. This polls for that lock, so that the wait
 -- is in no deadlock (primary_lock.sql). It raises lock_not_available after lock_timeout, or half of statement_timeout.
 -- Without a timeout it joins the queue, because nothing else would end a deadlock.
@@ -126,10 +135,7 @@ DECLARE
         statement_timestamp() + nullif(current_setting('statement_timeout')::interval, '0') / 2);
 BEGIN
     WHILE deadline IS NOT NULL AND current_setting(locked_setting, true) IS DISTINCT FROM 'on' LOOP
-        EXIT WHEN NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'object' AND classid = 'pg_publication'::regclass
-            AND objid = (SELECT oid FROM pg_publication WHERE pubname = publication)
-            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-            HAVING count(*) > 0 AND bool_or(pid = pg_backend_pid()) IS NOT TRUE AND bool_or(mode = 'AccessExclusiveLock'));
+        EXIT WHEN NOT slipstream.is_publication_locked(publication);
         IF clock_timestamp() + interval '10 ms' >= deadline THEN
             RAISE lock_not_available USING MESSAGE = format('another transaction has locked publication %s', publication);
         END IF;
