@@ -63,7 +63,13 @@ func (e *RejectedRowError) isUndelivered() bool {
 	return isServerError && serverError.Code == storedvalue.RoundedTextCode || errors.As(e, &change.InexactRowError{})
 }
 
-// resolveUndeliveredRow refuses the table, and names the column if its type is the cause.
+// hasOnlyInexactShapesSQL tests whether an inexact row of table $1 must have a PostGIS value, which a copy transfers or refuses.
+const hasOnlyInexactShapesSQL = `SELECT (bool_or(typname IN ('geometry', 'geography')) AND NOT bool_or(oid = 'xml'::regtype)) IS TRUE
+	FROM slipstream.list_contained_types($1) JOIN pg_type USING (oid)`
+
+const inexactShapeDetail = "no relay can deliver a PostGIS solid or a point with NaN coordinates"
+
+// resolveUndeliveredRow refuses or copies the table, and names the column if its type is the cause.
 func (s session) resolveUndeliveredRow(ctx context.Context, rejected *RejectedRowError, source Source) error {
 	const query = "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1"
 	storeOID, err := pgclient.QueryValue[uint32](ctx, s.conn, query, uint32(rejected.Table))
@@ -76,7 +82,12 @@ func (s session) resolveUndeliveredRow(ctx context.Context, rejected *RejectedRo
 	case refusal != "":
 		return s.refuseTable(ctx, rejected.Table, tablestate.CauseUndecodableType, refusal)
 	case errors.As(rejected, &change.InexactRowError{}):
-		return s.refuseTable(ctx, rejected.Table, tablestate.CauseValue, rejected.Error())
+		if needsCopy, err := pgclient.QueryValue[bool](ctx, s.conn, hasOnlyInexactShapesSQL, storeOID); err != nil {
+			return err
+		} else if !needsCopy {
+			return s.refuseTable(ctx, rejected.Table, tablestate.CauseValue, rejected.Error())
+		}
+		return tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CauseRejectedRow, inexactShapeDetail)
 	}
 	// The rounded text is an earlier relay's, or an added column's default that the WAL decoder has read by a query.
 	return tablestate.RequestCopy(ctx, s.conn, rejected.Table, tablestate.CauseRejectedRow, rejected.Error())

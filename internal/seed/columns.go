@@ -16,7 +16,7 @@ import (
 // and rows whose columns need different formats. Without allowsBinary, only the columns with inexact text use the binary format.
 // Each column goes to a temporary table first, so the final insert sees only pointers to the large values.
 func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) error {
-	table, store := task.table, target.conn
+	table, store := task.getScannedTable(), target.conn
 	if target.Revision != table.Revision {
 		return scan.ErrTableChanged
 	}
@@ -30,7 +30,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 		value := "(SELECT value FROM " + staging + " WHERE source_tid = copied.source_tid)"
 		if table.IsStored(index) {
 			sample := fmt.Sprintf("SELECT %s FROM ONLY %s LIMIT 0", pgx.Identifier{column}.Sanitize(), table.QualifiedName())
-			selectList, value = "ctid, text ''", storedvalue.FormatParse(value, sample, table.StoredLengths[index] == storedvalue.ArrayLength)
+			selectList, value = "ctid, text ''", storedvalue.FormatParse(value, sample, table.StoredLengths[index])
 		}
 		if _, err := store.Exec(ctx, fmt.Sprintf("CREATE TABLE %s (source_tid, value) AS SELECT %s FROM ONLY %s WITH NO DATA; CREATE INDEX ON %[1]s (source_tid)",
 			staging, selectList, table.QualifiedName())); err != nil {

@@ -127,6 +127,8 @@ func (l *loader) runUnlessChanged(table *tableLoad, step func() error) error {
 type rangeTask struct {
 	table  *tableLoad
 	blocks scan.BlockRange
+	// exact is nil, except in copyRangeExactly.
+	exact *scan.Table
 }
 
 // loadResult lists the tables that a loader has not completed.
@@ -366,7 +368,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 			defer load.frozen.close()
 		}
 		for _, blocks := range missing {
-			queue.tasks = append(queue.tasks, rangeTask{load, blocks})
+			queue.tasks = append(queue.tasks, rangeTask{table: load, blocks: blocks})
 		}
 	}
 	group, workerCtx := errgroup.WithContext(ctx)
@@ -505,7 +507,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && pgclient.IsRowFailure(err) {
+	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{})) {
 		task.table.hasRejectedRange.Store(true)
 		task.table.needsRetry.Store(true)
 		return nil
@@ -520,7 +522,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	if isRejectedValue(err) {
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
 	}
-	switch {
+	switch err = l.copyRangeExactly(ctx, reader, store, task, err); {
 	case err == nil:
 		return nil
 	case pgclient.IsOversizedRow(err):
@@ -637,7 +639,7 @@ func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, 
 	pipe := newBufferedPipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(append(observers, shapeDetector{table, isBinary}, pipe)...))
+		err := reader.CopyRange(ctx, task.getScannedTable(), task.blocks, selectList, isBinary, io.MultiWriter(append(observers, shapeDetector{table, isBinary}, pipe)...))
 		pipe.closeWrite(err)
 		readResult <- err
 	}()

@@ -117,7 +117,7 @@ func (t copyTarget) hashFields(ctx context.Context, relation string, columns []s
 func (l *loader) compareColumnText(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad, index int) (bool, error) {
 	var sourceSum uint64
 	for _, blocks := range table.Ranges {
-		sum, err := sumSourceHashes(ctx, reader, rangeTask{table, blocks}, []string{sqltext.QuoteIdentifier(table.Columns[index])})
+		sum, err := sumSourceHashes(ctx, reader, rangeTask{table: table, blocks: blocks}, []string{sqltext.QuoteIdentifier(table.Columns[index])})
 		if err != nil {
 			return false, err
 		}

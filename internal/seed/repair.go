@@ -76,7 +76,7 @@ func (l *loader) repairTable(ctx context.Context, reader *scan.Reader, store *pg
 		crashpoint.Pass(crashpoint.MidRepair)
 		changeCount = encoder.changeCount
 		return visitKeyConditions(ctx, keys, table, min(maxBatchKeys, 1+maxBatchKeyBytes/encoder.maxKeyBytes), func(condition string) error {
-			return l.copyRange(ctx, reader, store, rangeTask{table, scan.BlockRange{Condition: condition}})
+			return l.copyRange(ctx, reader, store, rangeTask{table: table, blocks: scan.BlockRange{Condition: condition}})
 		})
 	})
 	if errors.Is(err, change.ErrGap) {

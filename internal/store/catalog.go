@@ -59,6 +59,8 @@ type column struct {
 	IsBinary               bool
 	// IsStored is set if that text is the one of package storedvalue.
 	IsStored bool
+	// Length is the type's typlen.
+	Length int16
 	// IsAlwaysIdentity is set if an UPDATE cannot assign the column.
 	IsAlwaysIdentity bool
 	// BaseType is Type without its domains, and zero under a nondeterministic collation.
@@ -73,7 +75,7 @@ type column struct {
 
 var listColumnsSQL = `
 SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
-	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0 AND NOT is_stored, is_stored, a.attidentity = 'a',
+	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0 AND NOT is_stored, is_stored, t.typlen, a.attidentity = 'a',
 	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid ELSE nested.types[1] END,
 	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
 	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),
@@ -108,7 +110,7 @@ WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
 // createArrayDomainSQL tolerates that the session of a table copy, or of apply, creates the same domain first.
 const createArrayDomainSQL = "BEGIN CREATE DOMAIN slipstream.array_%d AS %s; EXCEPTION WHEN unique_violation OR duplicate_object THEN END"
 
-func (c column) isStoredArray() bool { return c.IsStored && c.canHoldArray() }
+func (c column) isStoredArray() bool { return c.IsStored && c.Length == storedvalue.ArrayLength }
 
 func (c column) getHashing() rowset.Hashing {
 	switch c.BaseType {

@@ -85,7 +85,7 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 	r.parameterTypes = append(r.parameterTypes, source.ArrayType)
 	value := fmt.Sprintf("source.value_%d", len(r.parameters))
 	if source.IsStored {
-		value = storedvalue.FormatParse(value, "SELECT NULL::"+source.TypeName+" LIMIT 0", source.isStoredArray())
+		value = storedvalue.FormatParse(value, "SELECT NULL::"+source.TypeName+" LIMIT 0", source.Length)
 	}
 	if source.ElementType != source.Type {
 		value += "::" + source.TypeName

@@ -28,8 +28,13 @@ var Extensions = map[string]string{
 	"box2d": "postgis", "box3d": "postgis", "spheroid": "postgis", "seg": "seg", "issn": "isn", "upc": "isn",
 }
 
-// ArrayLength is the length of an array type in pg_type.
-const ArrayLength = -1
+// These stand for the length of a type that has no fixed one.
+const (
+	// ArrayLength is that of an array type, as in pg_type.
+	ArrayLength int16 = -1
+	// VariableLength is that of any other type. Its value travels as an array with one element, and only in a copy.
+	VariableLength int16 = -2
+)
 
 // elementNames has the types whose arrays travel as stored bytes. None embeds an OID, or gets a send function in a later version.
 var elementNames = slices.Concat(slices.Sorted(maps.Keys(Extensions)),
@@ -66,17 +71,23 @@ const StoreReader = "slipstream.read_array_bytes"
 func FormatRead(reader, column string, length int16) string {
 	const elementPosition = 21 // It follows the header of a one-dimensional array.
 	stored := fmt.Sprintf("substr(%s(ARRAY[%s]), %d, %d)", reader, column, elementPosition, length)
-	if length == ArrayLength {
+	switch length {
+	case ArrayLength:
 		stored = fmt.Sprintf("overlay(%s(%s) PLACING int4send(0) FROM 9)", reader, column)
+	case VariableLength:
+		stored = fmt.Sprintf("overlay(%s(ARRAY[%s]) PLACING int4send(0) FROM 9)", reader, column)
 	}
 	return fmt.Sprintf(`CASE WHEN %s IS NOT NULL THEN E'\%s' || encode(%s, 'hex') END`, column, Prefix, stored)
 }
 
 // FormatParse returns the expression with which a store decodes the text value. sampleQuery has no row, and one column of the value's type.
-// For an array, the result lacks the domains of that type.
-func FormatParse(value, sampleQuery string, isArray bool) string {
-	if isArray {
+// Of length, only ArrayLength and VariableLength matter. For an array, the result lacks the domains of that type.
+func FormatParse(value, sampleQuery string, length int16) string {
+	switch length {
+	case ArrayLength:
 		return fmt.Sprintf("slipstream.parse_stored_array(%s, coalesce((%s), '{}'))", value, sampleQuery)
+	case VariableLength:
+		return fmt.Sprintf("(slipstream.parse_stored_array(%s, ARRAY(%s)))[1]", value, sampleQuery)
 	}
 	return fmt.Sprintf("slipstream.parse_stored_value(%s, ARRAY(%s))", value, sampleQuery)
 }

@@ -115,6 +115,7 @@
 - [Reading pgoutput so that the walsender's writes coalesce](sources/pgoutput-reader.md)
 - [The WAL decoder replays the catalogs instead of receiving layouts](sources/wal-catalog-replay.md)
 - [Speed and restart of the WAL decoder](sources/wal-decoder-speed.md)
+- [A publication that sends nothing marks the tables that only the decoder delivers](sources/wal-only-tables.md)
 
 ## Store
 

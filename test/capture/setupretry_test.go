@@ -95,7 +95,7 @@ func TestRelayIsUpgradedDuringADump(t *testing.T) {
 
 		pgtest.Exec(t, dump, "COMMIT")
 		pgtest.WaitUntil(t, "the relay has created the staging publications", func() bool {
-			return pgtest.QueryValue[int](t, dump, "SELECT count(*) FROM pg_publication") == len(capture.PublicationNames)
+			return pgtest.QueryValue[int](t, dump, "SELECT count(*) FROM pg_publication") == len(capture.OwnPublicationNames)
 		})
 		c.ExecPrimary(t, "CREATE TABLE after_dump (id int PRIMARY KEY); INSERT INTO after_dump VALUES (1)")
 		c.CompareTables(t)

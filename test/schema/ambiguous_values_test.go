@@ -27,6 +27,13 @@ func checkExactOrRefused(t *testing.T, c *clustertest.Cluster, query, reason str
 	return isRefused
 }
 
+func checkExact(t *testing.T, c *clustertest.Cluster, query, reason string) {
+	t.Helper()
+	if checkExactOrRefused(t, c, query, reason) {
+		t.Errorf("%s is refused for %s", query, reason)
+	}
+}
+
 // PostgreSQL prints regroupedPath and ordinaryPath alike.
 const (
 	regroupedPath = "'($.a * $.b).abs() + 1'::jsonpath"
@@ -55,12 +62,20 @@ func checkJSONPathsAreExactOrRefused(t *testing.T, source string) {
 	}
 	fixture := "CREATE DOMAIN filter AS jsonpath; CREATE TYPE rule AS (id int, filter filter);" +
 		"CREATE TABLE seeded (id int PRIMARY KEY, path jsonpath, paths jsonpath[], rule rule);" +
-		"INSERT INTO seeded VALUES (1, " + regroupedPath + ");"
+		"INSERT INTO seeded VALUES (1, " + regroupedPath + "); CREATE TABLE keyless AS TABLE seeded;" +
+		"CREATE TABLE nested (LIKE seeded INCLUDING ALL); INSERT INTO nested VALUES (1, " + regroupedPath + ", NULL, ROW(1, " + regroupedPath + "));" +
+		// Such a table has a frozen writer, and its last range has the path.
+		"CREATE TABLE large (id int PRIMARY KEY, path filter, padding text DEFAULT repeat('x', 1900));" +
+		"INSERT INTO large (id, path) SELECT n, CASE n WHEN 10000 THEN " + regroupedPath + " END FROM generate_series(1, 10000) n;"
 	for index := range cases {
 		fixture += fmt.Sprintf("CREATE TABLE logged_%d (LIKE seeded INCLUDING ALL); INSERT INTO logged_%[1]d VALUES (1);", index)
 	}
 	c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: fixture})
-	checkRefused(t, connectReplica(t, c), "TABLE seeded", reason)
+	checkRefused(t, connectReplica(t, c), "TABLE keyless", reason)
+	checkRefused(t, connectReplica(t, c), "TABLE nested", reason)
+	for _, table := range []string{"seeded", "large"} {
+		checkExact(t, c, fmt.Sprintf(querySQL, "path", table), reason)
+	}
 	store := c.ConnectStore(t, 0)
 	for index, testCase := range cases {
 		const generationSQL = "SELECT generation FROM slipstream.table_state WHERE store_oid = $1::text::regclass"
@@ -74,8 +89,8 @@ func checkJSONPathsAreExactOrRefused(t *testing.T, source string) {
 			t.Errorf("%s was copied for an ordinary path", table)
 		}
 		c.ExecPrimary(t, "DELETE FROM "+table+" WHERE id = 2;"+fmt.Sprintf(testCase.write, table, regroupedPath))
-		if checkExactOrRefused(t, c, query, reason) && source == "wal" {
-			t.Errorf("%s is refused on the source wal", table)
+		if checkExactOrRefused(t, c, query, reason) && (source == "wal" || testCase.column != "(rule).filter") {
+			t.Errorf("%s is refused", table)
 		}
 	}
 
@@ -84,20 +99,21 @@ func checkJSONPathsAreExactOrRefused(t *testing.T, source string) {
 	_, err := c.ConnectPrimary(t).PgConn().CopyFrom(t.Context(), strings.NewReader(
 		"1\t{($.a*$.b).abs()+1"+strings.Repeat(",$", 999)+"}\n2\t{$.a*$.b.abs()+1}\n"), "COPY loaded FROM STDIN")
 	testsupport.RequireNoError(t, err)
-	checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "paths[1]", "loaded"), reason)
+	checkExact(t, c, fmt.Sprintf(querySQL, "paths[1]", "loaded"), reason)
 }
 
-func TestPostGISSolidsAreRefused(t *testing.T) {
+func TestPostGISSolidsAreCopied(t *testing.T) {
 	t.Parallel()
 	requirePostGIS(t)
-	clustertest.ForEachSource(t, checkSolidsAreRefused)
+	clustertest.ForEachSource(t, checkSolidsAreCopied)
 }
 
-func checkSolidsAreRefused(t *testing.T, source string) {
+func checkSolidsAreCopied(t *testing.T, source string) {
 	// Only the solid contains the point of the query.
 	const solid, surface = "'BOX3D(0 0 0,2 2 2)'::box3d::geometry", "'BOX3D(0 0 0,2 2 2)'::box3d::geometry::bytea::geometry"
 	const querySQL = "SELECT array_agg(ST_3DIntersects(ST_SetSRID(%s, 0), 'POINT(1 1 1)') ORDER BY id)::text FROM %s"
-	c := clustertest.Start(t, clustertest.Options{Source: source, AllowsRepairs: true, Fixture: fmt.Sprintf(`CREATE EXTENSION postgis;
+	c := clustertest.Start(t, clustertest.Options{Source: source, AllowsRepairs: true, ReplicaArguments: []string{"--seed-method", "logical"},
+		Fixture: fmt.Sprintf(`CREATE EXTENSION postgis;
 		CREATE TABLE seeded (id int PRIMARY KEY, shape geometry, shapes geometry[]); INSERT INTO seeded VALUES (1, %[1]s);
 		CREATE TABLE nested (LIKE seeded INCLUDING ALL); INSERT INTO nested VALUES (1, NULL, ARRAY[%[1]s]);
 		CREATE TABLE beside_text (id int PRIMARY KEY, shape geometry, bounds box2d); INSERT INTO beside_text VALUES (1, %[1]s);
@@ -116,10 +132,16 @@ func checkSolidsAreRefused(t *testing.T, source string) {
 	}
 	c.ExecPrimary(t, "INSERT INTO logged VALUES (4, "+solid+"); ALTER TABLE widened ADD shape geometry DEFAULT "+solid)
 	for _, table := range []string{"seeded", "collected", "logged", "widened"} {
-		checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "shape", table), "solid")
+		checkExact(t, c, fmt.Sprintf(querySQL, "shape", table), "solid")
 	}
-	checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "shapes[1]", "nested"), "solid")
+	checkExact(t, c, fmt.Sprintf(querySQL, "shapes[1]", "nested"), "solid")
 	if source == "wal" {
-		checkExactOrRefused(t, c, fmt.Sprintf(querySQL, "shape", "beside_text"), "solid")
+		checkExact(t, c, fmt.Sprintf(querySQL, "shape", "beside_text"), "solid")
 	}
+	c.ExecPrimary(t, "UPDATE seeded SET id = 2")
+	checkExact(t, c, fmt.Sprintf(querySQL, "shape", "seeded WHERE id = 2"), "solid")
+	_, err := c.AddReplica()
+	testsupport.RequireNoError(t, err)
+	c.AwaitReady(t)
+	waitForReplica(t, c.ConnectReplicaWithLongWait(t, 1), "SELECT ST_3DIntersects(shape, 'POINT(1 1 1)') FROM seeded")
 }

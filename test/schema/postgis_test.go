@@ -55,11 +55,22 @@ func checkPointsAreExactOrRefused(t *testing.T, source string) {
 			return strings.Contains(err.Error(), reason)
 		})
 	}
+	checkPointCopied := func(table, container string) {
+		t.Helper()
+		shape := "value::geometry"
+		if strings.HasPrefix(container, "ROW") {
+			checkPointRefused(table)
+			return
+		} else if strings.HasPrefix(container, "ARRAY") {
+			shape = "value[1]"
+		}
+		checkExact(t, c, fmt.Sprintf("SELECT array_agg(ST_AsText(%s) ORDER BY id)::text FROM %s", shape, table), reason)
+	}
 	for index, container := range pointContainers {
 		runScript(fmt.Sprintf(`CREATE TABLE logged_%[1]d AS SELECT 1 AS id, %[2]s AS value; ALTER TABLE logged_%[1]d ADD PRIMARY KEY (id);
 			CREATE TABLE copied_%[1]d AS SELECT 2 AS id, %[3]s AS value; ALTER TABLE copied_%[1]d ADD PRIMARY KEY (id)`,
 			index, fmt.Sprintf(container, emptyPoint), fmt.Sprintf(container, nanPoint)))
-		checkPointRefused(fmt.Sprint("copied_", index))
+		checkPointCopied(fmt.Sprint("copied_", index), container)
 	}
 
 	const generationsSQL = "SELECT sum(generation)::int FROM slipstream.table_state"
@@ -80,16 +91,16 @@ func checkPointsAreExactOrRefused(t *testing.T, source string) {
 		t.Errorf("an empty point had a table copied: the sum of generations is %d, expected %d", actual, expectedGenerations)
 	}
 
-	for index := range pointContainers {
+	for index, container := range pointContainers {
 		runScript(fmt.Sprintf("INSERT INTO logged_%d TABLE copied_%[1]d", index))
-		checkPointRefused(fmt.Sprint("logged_", index))
+		checkPointCopied(fmt.Sprint("logged_", index), container)
 	}
 	runScript(`CREATE TABLE compressed (id int PRIMARY KEY, value geometry); CREATE VIEW nan_constant AS SELECT 'POINT(NaN NaN)'::geometry;
 		ALTER TABLE sensor ADD target geometry DEFAULT ` + nanPoint)
 	runScript("INSERT INTO compressed SELECT 1, ST_Collect(" + nanPoint + ") FROM generate_series(1, 1000)")
-	for _, relation := range []string{"compressed", "nan_constant", "sensor"} {
-		checkPointRefused(relation)
-	}
+	checkPointCopied("compressed", "%s")
+	checkExact(t, c, "SELECT count(*)::text FROM sensor WHERE ST_IsEmpty(location) AND NOT ST_IsEmpty(target)", reason)
+	checkPointRefused("nan_constant")
 }
 
 func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {

@@ -46,7 +46,13 @@ func (r *Reader) HasSolid(ctx context.Context, table *Table, blocks BlockRange) 
 // hasMatchingRow reports whether a row in blocks has the condition that a query on columnPartsSQL returns. Its arguments begin at $3.
 func (r *Reader) hasMatchingRow(ctx context.Context, table *Table, blocks BlockRange, conditionSQL string, arguments ...any) (bool, error) {
 	var condition *string
-	if err := r.queryRow(ctx, []any{&condition}, conditionSQL, append([]any{table.SourceOID, table.Columns}, arguments...)...); err != nil {
+	var sentColumns []string
+	for index, name := range table.Columns {
+		if !table.IsStored(index) {
+			sentColumns = append(sentColumns, name)
+		}
+	}
+	if err := r.queryRow(ctx, []any{&condition}, conditionSQL, append([]any{table.SourceOID, sentColumns}, arguments...)...); err != nil {
 		return false, fmt.Errorf("list the nested types of table %s: %w", table.QualifiedName(), err)
 	} else if condition == nil {
 		return false, nil

@@ -10,3 +10,7 @@
 | Delete the row of `pg_publication_rel` | It needs a superuser. |
 
 **Test.** `TestKnownIssueLostKeyInInaccessibleSchemaFailsUpdates`, expected to fail.
+
+**Two related cases are fixed.** Such a schema failed the first set-up, although `preflight` passed. Its unpublished tables are now refused alone.
+Under the opt-out, a table that loses its key beside another transaction's lock on the publication gets `REPLICA IDENTITY FULL` until a relay resets it.
+That cannot help an explicit `NOTHING`, or a generated column on version 18. Waiting for the lock was rejected: one client can hold both transactions.

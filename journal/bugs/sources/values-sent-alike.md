@@ -26,8 +26,17 @@ That leaves an arithmetic operator, other than the root, whose last operand has 
 - **Read the WAL record (chosen).** The decoder's printer must find each sent text among the stored paths. A compressed value is not found, which causes a copy. In a record of `COPY`,
   another row's path could stand in for a compressed one, so a second ambiguous row of one record causes a copy too.
 
+## Exact copies
+
+A copy that finds such a value, or a `NaN` point, now rolls its range back and reads it again with those columns as stored bytes. The log still cannot hold a solid or a `NaN` point,
+so each write of one costs a copy, where it refused the table.
+
+- Restarting the whole table in that mode was rejected: a copy that continues on a later snapshot would forget the mode, and never end.
+- Always reading these types so was rejected: it needs a superuser, and copies one column at a time.
+- Keyless tables and key columns stay refused. pgoutput sends the old values of two different rows alike, so a delete could take the wrong one.
+
 ## Not solved
 
-- Neither these values nor `NaN` points can be copied exactly. That needs stored bytes of variable length in seeds, the log and apply, which is the option "raw datums" of [extension types](../../decisions/sources/extension-types.md).
+- A value inside a composite or a range is refused, because those can embed OIDs. So is any such value if Slipstream's role is no superuser.
 - A copy looks for the flag only in values with a polyhedral surface, TIN or geometry collection with Z. `ST_PatchN` leaves it on a polygon too, where `ST_3DIntersects` gave the same result without it.
 - A store that an earlier release has filled keeps such a value until `resync`.

@@ -66,7 +66,7 @@ Before version 18, `FULL` beside a generated column works, and pgoutput omits th
 | The relay drops the extra columns | pgoutput does not say which they are, and the catalog of today is not that of the log's position. |
 | The replica drops them | Chosen. It knows the columns at each position, and recognizes the wider layout by its hash. |
 
-A virtual column cannot be published, so its table is still refused without a key.
+No publication can send a virtual column, so [only the decoder delivers](../sources/wal-only-tables.md) such a table without a key.
 
 ## Result
 

@@ -52,8 +52,7 @@ It stayed on the decoder, with a p99 lag of 105 ms and a maximum of 185 ms, besi
   A test of running relays, by `application_name`, would miss one that is reconnecting. A publication that only this release reads would let a replica behind an older relay miss rows.
   With bbbd2b3's program and two relays, the second changed to pgoutput before this rule. With it both stayed on the decoder, and the tables were copied after the second upgrade.
 
-**Containers of a type without a send function** (`raster[]`, `isbn[]`, `box2d[]`) stay refused. pgoutput asks for the container's send format, and its walsender fails on the first such row, which stops that relay for every table.
-So publishing them is safe only if no relay ever uses pgoutput. A publication that only the decoder reads would let a replica miss rows silently after a failover.
+**Containers of a type without a send function** were refused at first, because pgoutput fails on them. Their arrays are now [delivered by the decoder alone](wal-only-tables.md).
 
 ## Where the two sources differ
 

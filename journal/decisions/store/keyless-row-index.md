@@ -60,5 +60,6 @@ These had no stable hash, so each batch of deletes read all rows that agreed in 
 | Keep one scan's addresses for the whole transaction | 12 bytes for each row in each of 16 workers, and a single update still scans. |
 | **A last index column with a digest of their text, as a hint** | Chosen. A delete that finds too few rows through it falls back to the scan, so no DDL can make it miss a row. |
 
+In PL/pgSQL the digest took 2.6 µs for a pair of integers, and as an inlined SQL function 0.8 µs.
 The digest ignores trailing NULLs, so `ADD ATTRIBUTE` outdates nothing. **Wrong guess:** that a `tsquery` has one image. Its input and receive functions
 order the operands differently, so the hint compares its binary format.
