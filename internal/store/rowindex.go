@@ -63,7 +63,7 @@ SELECT array_agg(attname::text), array_agg(attname::text) FILTER (WHERE attnum =
 FROM (SELECT indexrelid, strpos(indexprs::text, ' :coalescetype ') > 0 AS is_ordered,
 		strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) > 0 AS sends_bigint,
 		ARRAY(SELECT parts[1]::int2 FROM regexp_matches(split_part(indexprs::text,
-			format(' :funcid %s ', 'slipstream.digest_record'::regproc::oid), 2), ' :varattno ([0-9]+)', 'g') parts) AS digested_numbers
+			format(' :funcid %s ', to_regproc('slipstream.digest_record')::oid), 2), ' :varattno ([0-9]+)', 'g') parts) AS digested_numbers
 		FROM pg_index WHERE indrelid = $1
 			AND (SELECT relname::text FROM pg_class WHERE oid = indexrelid) = '` + schema.RowIndexPrefix + `' || $1::text OFFSET 0) i,
 	LATERAL (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid OFFSET 0) d,
