@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"slipstream/internal/pgwire"
@@ -76,6 +77,21 @@ func TestCloneOfAChangingSourceContinuesAfterInterruptionsOfBothSides(t *testing
 	}
 }
 
+// The backup's checkpoint writes the transaction's file, and the commit removes it before it is read.
+func TestCloneOmitsTheFileOfAPreparedTransactionThatEnds(t *testing.T) {
+	t.Parallel()
+	f, directory := newFixture(t), t.TempDir()
+	f.runLocked(func() {
+		f.exec("BEGIN; INSERT INTO prepared VALUES (1); PREPARE TRANSACTION 'ending'")
+		f.beforeBlock = sync.OnceFunc(func() { f.exec("COMMIT PREPARED 'ending'") })
+	})
+	receiver := newReceiver(directory, f.address, testToken, nil)
+	receiver.config.maxFinalWALBytes = maxFinalWALBytes
+	_, err := receiver.Fetch(testsupport.NewContext(t))
+	testsupport.RequireNoError(t, err)
+	f.completeClone(directory)
+}
+
 func TestCloneWithoutUsableProgressComparesItsBlocks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -125,8 +141,10 @@ func TestSourceServesOneCloneAndNoDamagedPage(t *testing.T) {
 	f := newFixture(t)
 	second := newReceiver(t.TempDir(), f.address, testToken, nil)
 	first := newReceiver(t.TempDir(), f.address, testToken, func() error {
-		if isWaiting, err := second.tryPeers(t.Context()); !isWaiting || err != nil || second.failures[f.address].Code != refusedAsBusy {
-			t.Errorf("a second receiver does not wait: %v, %v", err, second.failures)
+		for range 2 {
+			if isWaiting, err := second.tryPeers(t.Context()); !isWaiting || err != nil || second.failures[f.address].Code != refusedAsBusy {
+				t.Errorf("a second receiver does not wait: %v, %v", err, second.failures)
+			}
 		}
 		return errInterrupted
 	})

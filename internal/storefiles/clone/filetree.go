@@ -148,6 +148,17 @@ func (t *fileTree) writeBlock(extents []image.Extent, content []byte) error {
 	return image.WriteExtents(t.root, extents, content, 0)
 }
 
+// removeFiles follows the source. Recovery would reject the zeros in a file such as that of a prepared transaction.
+// It removes the files of a relation itself, and other streams may still be writing those.
+func (t *fileTree) removeFiles(paths []string) (err error) {
+	for _, path := range paths {
+		if _, isRelation := backup.ParseSegmentPath(path); !isRelation {
+			err = errors.Join(err, t.root.RemoveAll(path))
+		}
+	}
+	return err
+}
+
 // syncFiles makes the files of extents durable, with their names.
 func (t *fileTree) syncFiles(extents []image.Extent) error {
 	paths := map[string]bool{".": true}
@@ -161,7 +172,9 @@ func (t *fileTree) syncFiles(extents []image.Extent) error {
 	for path := range paths {
 		group.Go(func() error {
 			file, err := t.root.Open(path)
-			if err != nil {
+			if _, isRelation := backup.ParseSegmentPath(path); errors.Is(err, fs.ErrNotExist) && !isRelation {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			return errors.Join(file.Sync(), file.Close())

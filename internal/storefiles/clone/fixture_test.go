@@ -32,11 +32,11 @@ const fixtureSQL = `CREATE ROLE ` + store.Superuser + ` SUPERUSER LOGIN; CREATE 
 	CREATE TABLE wide (id int PRIMARY KEY, amount int, padding text); CREATE INDEX ON wide (amount);
 	INSERT INTO wide SELECT id, id, repeat(md5(id::text), 20) FROM generate_series(1, 40000) id;
 	CREATE TABLE churn (id int PRIMARY KEY, padding text);
-	CREATE TABLE replaced (id int PRIMARY KEY)`
+	CREATE TABLE replaced (id int PRIMARY KEY); CREATE TABLE prepared (id int)`
 
 // digestSQL reads the heaps, and one index through the visibility map.
 const digestSQL = `SELECT concat_ws(' ', (SELECT sum(hashtext(t::text)) FROM wide t), (SELECT sum(hashtext(t::text)) FROM churn t),
-	(SELECT sum(id) FROM replaced), (SELECT sum(amount) FROM (SELECT amount FROM wide ORDER BY amount) sorted))`
+	(SELECT sum(id) FROM replaced), (SELECT count(*) FROM prepared), (SELECT sum(amount) FROM (SELECT amount FROM wide ORDER BY amount) sorted))`
 
 // fixture is a source whose hooks run the test's statements.
 type fixture struct {

@@ -30,7 +30,7 @@ type operation string
 
 // A connection's first request is describe or read. The connection on which open has succeeded controls the clone.
 const (
-	// describe returns Profile.
+	// describe returns Profile. With a CloneID, a source that serves another clone refuses it at little cost.
 	describe operation = "describe"
 	// open reserves the source for CloneID, and reports whether it has the WAL from Cursor on.
 	open operation = "open"
@@ -69,6 +69,8 @@ type response struct {
 	Listing     *listing
 	Changes     changes
 	Hash        xxh3.Uint128
+	// RemovedPaths are the files of a block that no longer exist.
+	RemovedPaths []string
 }
 
 // refusalCode classifies a refusal by what the receiver does next.

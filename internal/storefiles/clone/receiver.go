@@ -229,7 +229,11 @@ func (r *Receiver) fetchFrom(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
-	described, err := control.call(request{Operation: describe})
+	first := request{Operation: describe}
+	if failure := r.failures[peer]; failure != nil && failure.Code == refusedAsBusy { // Its profile is known to be compatible.
+		first.CloneID = r.progress.CloneID
+	}
+	described, err := control.call(first)
 	if err != nil {
 		return err
 	}

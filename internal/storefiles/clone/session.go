@@ -269,12 +269,13 @@ func (s *session) serveBlocks(stream *link, next request) error {
 		}
 		s.waitWhileLagging()
 		content := buffer[:image.SumSizes(next.Extents)]
-		if err := s.readBlock(root, next.Extents, content); err != nil {
+		var removedPaths []string
+		if removedPaths, err = s.readBlock(root, next.Extents, content); err != nil {
 			return err
 		}
 		crashpoint.Pass(crashpoint.MidCloneSource)
 		hash := xxh3.Hash128(content)
-		if err = stream.send(response{Hash: hash}, sessionTimeout); err == nil && hash != next.Hash {
+		if err = stream.send(response{Hash: hash, RemovedPaths: removedPaths}, sessionTimeout); err == nil && hash != next.Hash {
 			_, err = stream.conn.Write(content)
 		}
 		if next = (request{}); err == nil {
@@ -293,11 +294,13 @@ func (s *session) waitWhileLagging() {
 	}
 }
 
-func (s *session) readBlock(root *os.Root, extents []image.Extent, content []byte) error {
+func (s *session) readBlock(root *os.Root, extents []image.Extent, content []byte) (removedPaths []string, _ error) {
 	for index, part := range extents {
 		present, err := image.ReadExtents(root, extents[index:index+1], content)
 		if err != nil {
-			return err
+			return nil, err
+		} else if len(present) == 0 {
+			removedPaths = append(removedPaths, part.Path)
 		}
 		presentBytes := image.SumSizes(present)
 		clear(content[presentBytes:part.Size])
@@ -306,7 +309,7 @@ func (s *session) readBlock(root *os.Root, extents []image.Extent, content []byt
 		}
 		content = content[part.Size:]
 	}
-	return nil
+	return removedPaths, nil
 }
 
 func (s *session) noteZeroPages(relationPath string, pageNumber int64, content []byte) {

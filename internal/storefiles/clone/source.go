@@ -170,6 +170,8 @@ func (s *Source) Serve(ctx context.Context, conn net.Conn, method string, interr
 		err = newRefusal(refusedForGood, "it is seeding")
 	case run == nil:
 		err = errors.New("it is not applying changes")
+	case first.Operation == describe && first.CloneID != "" && current != nil && current.cloneID != first.CloneID:
+		err = newRefusal(refusedAsBusy, "it serves another clone")
 	case first.Operation == describe:
 		err = store.UseDatabase(ctx, run.Server, run.Database, func(conn *pgx.Conn) error {
 			return (&session{sourceRun: run, source: s, conn: conn}).serveControl(ctx, accepted, first)

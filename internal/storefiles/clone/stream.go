@@ -2,6 +2,7 @@ package clone
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -58,10 +59,12 @@ func (t *transfer) fetchBlock(ctx context.Context, stream *link, extents []image
 		if err != nil {
 			return err
 		}
-		switch err := verifyPages(extents, content); {
-		case err == nil && isReceived:
-			return t.files.writeBlock(extents, content)
-		case err == nil || attempt == maxBlockAttempts:
+		if err = verifyPages(extents, content); err == nil {
+			if isReceived {
+				err = t.files.writeBlock(extents, content)
+			}
+			return errors.Join(err, t.files.removeFiles(answer.RemovedPaths))
+		} else if attempt == maxBlockAttempts {
 			return err
 		}
 		if sent.Hash = (xxh3.Uint128{}); !notify.Sleep(ctx, firstAttemptDelay<<(attempt-1)) {

@@ -23,9 +23,9 @@ const (
 	streamCount = 8
 	// savePeriod bounds the work that a crash loses.
 	savePeriod = 2 * time.Second
-	// maxFinalWALBytes takes a few seconds to replay. A round with more is followed by another, as long as the rounds become shorter.
+	// maxFinalWALBytes takes a few seconds to replay. A round with more is followed by another, as long as each halves the missing bytes.
 	maxFinalWALBytes = 512 << 20
-	// maxStagnantRounds is the number of rounds that have not halved the missing bytes, after which a source is given up.
+	// maxStagnantRounds is the number of rounds that have not reduced the missing bytes by a fifth, after which a source is given up.
 	maxStagnantRounds = 6
 	// plannedBlockCount bounds the memory of a plan.
 	plannedBlockCount = 64
@@ -59,7 +59,10 @@ func (t *transfer) run(ctx context.Context) error {
 		}
 		maxWALBytes := t.config.maxFinalWALBytes
 		if fetchedBytes >= leastBytes/2 {
-			maxWALBytes, stagnantCount = math.MaxInt64, stagnantCount+1
+			maxWALBytes = math.MaxInt64
+		}
+		if fetchedBytes >= leastBytes-leastBytes/5 {
+			stagnantCount++
 		}
 		leastBytes = min(leastBytes, fetchedBytes)
 		var minimum change.Position
