@@ -92,6 +92,20 @@ func TestAuditFindsAConversionBeforeClusterAndAnUnchangedColumnRow(t *testing.T)
 	}
 }
 
+// Otherwise the store would have the new privilege beside the old membership.
+func TestAuditIncludesTheRolesOfItsTransactions(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE team; CREATE ROLE member IN ROLE team")
+	p.run("SELECT")
+	p.execWithoutTriggers("REVOKE team FROM member; GRANT SELECT ON t TO team")
+	p.pollSQL = "SELECT slipstream.audit_catalogs()"
+	p.run("SELECT")
+	const privilegesSQL = "SELECT concat(has_table_privilege('team', 't', 'SELECT'), has_table_privilege('member', 't', 'SELECT'))"
+	if privileges := pgtest.QueryValue[string](t, p.reader, privilegesSQL); privileges != "tf" {
+		t.Errorf("the privileges of team and member are %q, expected tf", privileges)
+	}
+}
+
 func TestPauseDelaysOnlyTheFirstCommandOfATransaction(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, "CREATE TABLE t (id int PRIMARY KEY)")

@@ -235,6 +235,8 @@ BEGIN
     FROM (SELECT *, sum(pg_column_size(entry)) OVER (ORDER BY n) AS end_offset FROM unnest(recent_rows) WITH ORDINALITY e(entry, n)) sized
     GROUP BY n / 10000, end_offset >> 26 ORDER BY min(n);
     PERFORM slipstream.emit_payload(snapshot, lists || builtins);
+    -- A transaction that has granted one of those privileges can also have revoked a membership.
+    PERFORM slipstream.emit_access(false) WHERE state.access_rows_hash <> slipstream.hash_access_rows();
     PERFORM slipstream.defer_mismatched_tables();
 END $$;
 

@@ -42,17 +42,25 @@ DECLARE
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
     -- Sending it again keeps oldest_xid recent.
     is_due boolean := is_exhaustive AND state.captured_at < now() - interval '10 minutes';
-    snapshot pg_snapshot;
-    rows_hash numeric;
-    ownership numeric;
-    entries jsonb[];
-    entries_hash text;
 BEGIN
     PERFORM slipstream.refresh_server_configuration(is_exhaustive);
     IF state.access_rows_hash = slipstream.hash_access_rows() AND (NOT checks_owners OR state.ownership_hash = slipstream.hash_ownership()) AND NOT is_due
             AND (NOT is_exhaustive OR state.access_hash = slipstream.hash_text(ARRAY(SELECT slipstream.describe_access())::text)) THEN
         RETURN;
     END IF;
+    PERFORM slipstream.emit_access(is_due);
+END $$;
+
+-- The part of capture_access that a holder of the row lock can call. refresh_server_configuration would take its lock in the opposite order.
+CREATE OR REPLACE FUNCTION slipstream.emit_access(is_due boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    state slipstream.capture_state;
+    snapshot pg_snapshot;
+    rows_hash numeric;
+    ownership numeric;
+    entries jsonb[];
+    entries_hash text;
+BEGIN
     -- The row lock serializes relays, so that payloads commit in the order of their snapshots.
     SELECT * INTO STRICT state FROM slipstream.capture_state FOR UPDATE;
     snapshot := pg_current_snapshot();
