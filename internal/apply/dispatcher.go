@@ -37,6 +37,8 @@ type inbox struct {
 	byteCount int
 	// received is the position of the latest commit that has entered it.
 	received change.Position
+	// history is that of the open streams.
+	history change.History
 }
 
 // dispatcher reads the log. It delivers the records of streams at once, and queues the commits while the leader is busy.
@@ -138,6 +140,7 @@ func (d *dispatcher) dispatchRecord(record *change.Record) error {
 			}
 		}
 		d.history, d.isAtLogStart = record.History, true
+		d.engine.runLocked(func() { d.engine.inbox.history = record.History })
 	}
 	return nil
 }
@@ -189,9 +192,13 @@ func (d *dispatcher) endStream(record *change.Record, added *queuedCommit) (err 
 	return err
 }
 
+func (e *Engine) newStream(id change.StreamID) *stream.Stream {
+	return stream.New(id, &e.shared, stream.Storage{Changes: e.queues.NewQueue(), Routes: e.queues.NewQueue()})
+}
+
 func (d *dispatcher) addStream(id change.StreamID) *stream.Stream {
 	e := d.engine
-	added := stream.New(id, &e.shared, stream.Storage{Changes: e.queues.NewQueue(), Routes: e.queues.NewQueue()})
+	added := e.newStream(id)
 	e.runLocked(func() { e.streams = append(e.streams, added) })
 	return added
 }

@@ -21,6 +21,8 @@ import (
 const (
 	DefaultMaxWorkers      = 256
 	DefaultParallelChanges = 65_536
+	// DefaultSegmentInterval is the default of the replica, not of Config.
+	DefaultSegmentInterval = 5 * time.Second
 
 	maxDefaultWorkersPerTransaction = 16
 	maxPendingChanges               = 32_768
@@ -44,11 +46,14 @@ type Config struct {
 	// A stream has one worker at first, and WorkersPerTransaction at the latest when it has ParallelChanges.
 	WorkersPerTransaction int
 	ParallelChanges       uint64
-	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment. Otherwise
-	// they do so only at its commit and before the watchdog ends Run. It bounds the work that a crash of the store discards, and
-	// is off because a transaction that writes prepared rows again delays their table or starts again. Turn it on if no
-	// large transaction writes a row twice (journal/decisions/apply/stream-segments.md).
+	// The workers of a stream prepare a segment at its commit, before the watchdog ends Run, and at intervals, which bound the work that a
+	// crash discards. SegmentInterval, if positive, is the time that one spends on an open stream before the first interval ends.
+	SegmentInterval time.Duration
+	// SegmentChanges, if positive, also ends an interval after that many changes. It is off because a transaction that writes prepared rows
+	// again delays their table or starts again. Turn it on if no large transaction writes a row twice (journal/decisions/apply/stream-segments.md).
 	SegmentChanges uint64
+	// SaveManifest, if set, stores the argument for the next process's NewHandover.
+	SaveManifest func(Manifest) error
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64
 	SpillDirectory string
@@ -148,7 +153,7 @@ func New(config Config) *Engine {
 		MaxSteps:         max(config.WorkersPerTransaction, min(2*processorCount, 2*maxDefaultWorkersPerTransaction)),
 		WorkersPerStream: cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxDefaultWorkersPerTransaction)),
 		ParallelChanges:  cmp.Or(config.ParallelChanges, DefaultParallelChanges),
-		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,
+		SegmentChanges:   config.SegmentChanges, SegmentTicks: int((config.SegmentInterval + monitorPeriod - 1) / monitorPeriod), PostponesSegments: config.KeepForeignSessions,
 	}
 	if config.OnBacklog != nil {
 		limits.ReplayEnd = config.ReplayEnd
@@ -166,7 +171,7 @@ func New(config Config) *Engine {
 		spareSession:   make(chan Session, 1),
 		history:        config.Start.History,
 		batch:          batchWriter{limits: batchLimits},
-		inbox:          inbox{received: config.Start.Position},
+		inbox:          inbox{received: config.Start.Position, history: config.Start.History},
 		shared:         stream.Shared{Limits: limits, Committed: config.Start.Position, SpeculativeRollbacks: &config.Counters.SpeculativeRollbacks, Logger: config.Logger},
 		tasks:          map[*runningTask]struct{}{},
 		workerSessions: map[*stream.Worker]Session{},
@@ -206,6 +211,9 @@ func (e *Engine) runUntilError(ctx context.Context, previous *Handover) error {
 	e.startGoroutine(e.runMonitor)
 	e.startGoroutine(e.runWatchdog)
 	e.startGoroutine(e.logDelays)
+	if e.config.SaveManifest != nil {
+		e.startGoroutine(e.saveManifests)
+	}
 	fail(e.leaderTask.Run(ctx, func(ctx context.Context) error {
 		if err := e.recoverStore(ctx, previous); err != nil {
 			return err

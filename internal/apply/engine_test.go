@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,7 +76,7 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 }
 
 // TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies,
-// relay failovers, requests for segments, and crashes with handovers.
+// relay failovers, requests for segments, and crashes with handovers or manifests.
 func TestSeededInterleavings(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	t.Parallel()
@@ -92,14 +93,24 @@ func TestSeededInterleavings(t *testing.T) {
 		t.Errorf("speculative rollbacks: %d, spilled bytes: %d, watchdog resolutions: %d; expected some, some and none",
 			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.Watchdog.Resolutions.Load())
 	}
-	if counters.installedRows.Load() == 0 || counters.backlogs.Load() == 0 {
-		t.Errorf("installed rows of shadow tables: %d, backlogs: %d; expected some of both", counters.installedRows.Load(), counters.backlogs.Load())
+	if counters.installedRows.Load() == 0 || counters.backlogs.Load() == 0 || counters.resumptions.Load() == 0 {
+		t.Errorf("installed rows of shadow tables: %d, backlogs: %d, streams resumed from a manifest: %d; expected some of each",
+			counters.installedRows.Load(), counters.backlogs.Load(), counters.resumptions.Load())
 	}
 }
 
 type modelCounters struct {
 	Counters
 	installedRows, backlogs atomic.Int64
+	resumptions             resumptionCounter
+}
+
+// resumptionCounter counts the log lines that report confirmed prefixes.
+type resumptionCounter struct{ atomic.Int64 }
+
+func (c *resumptionCounter) Write(line []byte) (int, error) {
+	c.Add(int64(bytes.Count(line, []byte("resumed an open transaction after a restart"))))
+	return len(line), nil
 }
 
 func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
@@ -113,9 +124,13 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 	publisher := &checkingPublisher{store: store, primary: primary, stopAt: primary.position}
 	var handover *Handover
 	defer func() { handover.Close() }()
+	var manifests []Manifest
 	for {
-		if random.IntN(10) == 0 {
-			handover.Close()
+		// A restart of the process finds the latest manifest, or an earlier one.
+		if random.IntN(10>>(seed/2%2*3)) == 0 {
+			if handover.Close(); len(manifests) > 0 {
+				handover = NewHandover(manifests[max(len(manifests)-1-random.IntN(4)/2*random.IntN(4), 0)])
+			}
 		}
 		start := store.endSessions()
 		store.crashAfter = int(seed%2) * (1 + random.IntN(400>>(seed/2%3)))
@@ -127,7 +142,9 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(6), ParallelChanges: 1 << random.IntN(7),
 			SegmentChanges: random.Uint64N(2) << random.IntN(5), KeepForeignSessions: random.IntN(8) == 0,
-			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: &counters.Counters, Logger: slog.New(slog.DiscardHandler),
+			SegmentInterval: time.Duration(random.IntN(3)) * 30 * time.Millisecond,
+			SaveManifest:    func(manifest Manifest) error { manifests = append(manifests, manifest); return nil },
+			QueueBytes:      1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: &counters.Counters, Logger: slog.New(slog.NewTextHandler(&counters.resumptions, nil)),
 			OnBacklog: func(backlog Backlog) {
 				counters.backlogs.Add(1)
 				if err := store.checkBacklog(t, backlog, primary); err != nil {

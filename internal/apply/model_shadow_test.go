@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func selectReadable(state, stored modelState) modelState {
 }
 
 func newModelTable(id change.TableID, name, version string) *rowset.Table {
-	return &rowset.Table{ID: id, Name: name, ColumnCount: 3, Key: []rowset.KeyColumn{{Hashing: rowset.HashBytes}}, Definition: version}
+	return &rowset.Table{ID: id, Name: name, Revision: int64(crc32.ChecksumIEEE([]byte(version))), ColumnCount: 3, Key: []rowset.KeyColumn{{Hashing: rowset.HashBytes}}, Definition: version}
 }
 
 // addLoad replaces the rows of a table. The source does not always confirm that.

@@ -20,7 +20,11 @@ type Handover struct {
 	catalog rowset.Catalog
 	queues  *queue.Pool
 	streams []*stream.Stream
+	// manifests are the streams of an earlier process.
+	manifests []stream.Manifest
 }
+
+func (h *Handover) isEmpty() bool { return len(h.streams)+len(h.manifests) == 0 }
 
 // Close discards the streams that no Engine has taken.
 func (h *Handover) Close() {
@@ -28,7 +32,7 @@ func (h *Handover) Close() {
 		for _, discarded := range h.streams {
 			discarded.Close()
 		}
-		h.streams = nil
+		h.streams, h.manifests = nil, nil
 	}
 }
 
@@ -36,11 +40,11 @@ func (h *Handover) Close() {
 func (e *Engine) RunWithHandover(ctx context.Context, previous *Handover) (next *Handover, err error) {
 	defer previous.Close()
 	// Only streams need the previous catalog. A closed Handover has none, and its catalog can be that of a replaced store.
-	if previous == nil || len(previous.streams) == 0 || previous.history != e.history {
+	if previous == nil || previous.isEmpty() || previous.history != e.history {
 		previous = &Handover{}
 	}
 	err = e.runUntilError(ctx, previous)
-	if next = new(*previous); len(next.streams) > 0 { // Recovery has failed, and the next Engine repeats it.
+	if next = new(*previous); !next.isEmpty() { // Recovery has failed, and the next Engine repeats it.
 		previous.streams = nil
 		return next, err
 	}
@@ -82,6 +86,11 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	for _, ended := range previous.streams {
 		recovery.KeepableGroups = append(recovery.KeepableGroups, ended.ListSegmentIDs())
 	}
+	for _, manifest := range previous.manifests {
+		for _, prefix := range manifest.Prefixes {
+			recovery.KeepableGroups = append(recovery.KeepableGroups, prefix.Segments)
+		}
+	}
 	var kept []commit.PreparedID
 	var catalog rowset.Catalog
 	var shadows []string
@@ -119,6 +128,9 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 			}
 			return isKept
 		})
+		for _, manifest := range previous.manifests {
+			e.inheritStream(manifest, kept)
+		}
 		e.scheduleAllStreams()
 	})
 	previous.Close()

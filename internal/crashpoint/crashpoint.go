@@ -45,6 +45,12 @@ const (
 	AfterDeferredCommit  Point = "after-deferred-commit"
 )
 
+// The steps of saving an open transaction: its workers have prepared a prefix, and the manifest lists that.
+const (
+	BeforeManifest Point = "before-manifest"
+	AfterManifest  Point = "after-manifest"
+)
+
 // The steps of a store in memory: writing its base image, restoring that, and replacing its data directory.
 const (
 	MidImage          Point = "mid-image"

@@ -137,7 +137,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.AcceptBacklog, ReplayEnd: replayEnd,
 		Deferral: s.publisher, MaxSchemaWork: s.config.MaxSchemaWork,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
-		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
+		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows), SegmentInterval: s.config.SegmentInterval, SaveManifest: s.saveManifest,
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 		SetUpStore: func(ctx context.Context) error {
 			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database, start) }); err != nil {

@@ -73,6 +73,8 @@ type Config struct {
 	CopySnapshotAge time.Duration
 	// MaxSchemaWork is that of apply.Config.
 	MaxSchemaWork time.Duration
+	// SegmentInterval is that of apply.Config.
+	SegmentInterval time.Duration
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Medium        storefiles.Config

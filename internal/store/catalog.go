@@ -295,7 +295,7 @@ func (d *tableDefinition) isCurrent(table tablestate.Table) bool {
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
-	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), Definition: d}
+	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, Revision: d.revision, ColumnCount: len(d.columns), Definition: d}
 	for _, index := range d.key {
 		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/postgres/pgtest"
 )
@@ -51,5 +52,33 @@ func TestCatchUpResumes(t *testing.T) {
 				s.Error("the log does not report the other digest")
 			}
 		}},
+	})
+}
+
+// resumesTransaction returns a case in which the replica is killed once it has saved a part of an open transaction, which then runs endSQL.
+func resumesTransaction(name, endSQL string) testCase {
+	return testCase{name, resumedFixture, func(s *scenario) {
+		const message = "resumed an open transaction after a restart"
+		messageCount := s.countLogLines(message)
+		var continueTransaction func(string)
+		s.requireNoError(s.cluster.Replicas[0].Stop())
+		s.crashReplica(crashpoint.AfterManifest, func() {
+			continueTransaction = s.begin("INSERT INTO events SELECT generate_series(1, 1000); SAVEPOINT s;" + updateItems(1, 1000, "first") + pad + pad + pad)
+		})
+		pgtest.WaitUntil(s.T, "the log has the message "+message, func() bool { return s.countLogLines(message) > messageCount })
+		continueTransaction(endSQL)
+		s.compareTables()
+		store := s.cluster.ConnectStore(s.T, 0)
+		pgtest.WaitUntil(s.T, "no prepared transaction remains", func() bool {
+			return pgtest.QueryValue[int](s.T, store, "SELECT count(*) FROM pg_prepared_xacts") == 0
+		})
+	}}
+}
+
+func TestOpenTransactionResumes(t *testing.T) {
+	runCases(t, clustertest.Options{ReplicaArguments: []string{"--segment-rows=5000"}}, []testCase{
+		resumesTransaction("commit", "INSERT INTO events VALUES (1); COMMIT"),
+		resumesTransaction("second_pass", "DELETE FROM events WHERE id % 2 = 0; UPDATE items SET body = 'second'; COMMIT"),
+		resumesTransaction("savepoint", "ROLLBACK TO s; COMMIT"),
 	})
 }

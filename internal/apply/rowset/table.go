@@ -34,9 +34,11 @@ type KeyColumn struct {
 // Table describes a table that receives changes. Its exported fields are immutable: a changed definition is a new
 // Table, so pointer equality means that nothing changed.
 type Table struct {
-	ID          change.TableID
-	Name        string
-	Layout      change.Layout
+	ID     change.TableID
+	Name   string
+	Layout change.Layout
+	// Revision, together with Layout, tells the definitions of a table apart, also in another process.
+	Revision    int64
 	ColumnCount int
 	// Projection is nil unless rows can have generated columns too.
 	Projection *change.Projection

@@ -9,7 +9,7 @@ const maxMergedRowBytes = 2 << 20
 // usually because apply is behind. A batch then divides many transactions by key, also ones that write the same rows, and commits once.
 func (s *Stream) canJoinBatch() bool {
 	isDivisible := !s.summary.NeedsWhole && !s.summary.VacatesAmbiguousKeys && uint64(s.byteCount) <= s.getEndIndex()*maxMergedRowBytes
-	return !s.hasBegun() && s.replay == nil && !s.summary.ChangesCatalog && !s.isLarge() && isDivisible
+	return !s.hasBegun() && s.replay == nil && len(s.inherited.Prefixes) == 0 && !s.summary.ChangesCatalog && !s.isLarge() && isDivisible
 }
 
 // TryJoinBatch precedes Seal. If it returns true, no worker begins, and the caller calls CollectChanges and Abort instead.

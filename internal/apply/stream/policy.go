@@ -60,6 +60,8 @@ type Limits struct {
 	ReplayEnd change.Position
 	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
 	SegmentChanges uint64
+	// SegmentTicks, if positive, is the time that a worker spends in steps before all prepare their first segment.
+	SegmentTicks int
 	// PostponesSegments allows no segment before all workers of a stream have finished.
 	PostponesSegments bool
 }
@@ -154,6 +156,9 @@ func (w *Worker) findStepEnd() (end, readBytes int) {
 	s := w.stream
 	var ownBytes, chunkCount int
 	for sequence := w.next; w.isChunkDue(sequence) && ownBytes < maxStepBytes && readBytes < maxStepReadBytes && chunkCount < maxStepChunks; sequence++ {
+		if w.isInPrefix() && sequence >= s.nextPrefixEnd {
+			break
+		}
 		buckets := s.routes[sequence].buckets
 		ownCount := buckets.countShared(w.bucketSet)
 		if ownCount == 0 {

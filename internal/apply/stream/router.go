@@ -13,10 +13,11 @@ import (
 type routeInput struct {
 	chunks []chunk
 	// earlierRoutes are those of the chunks before the task's.
-	earlierRoutes []route
-	voided        rangeSet
-	parallelStart int
-	allowsShadows bool
+	earlierRoutes     []route
+	voided            rangeSet
+	parallelStart     int
+	allowsShadows     bool
+	inheritedPrefixes []Prefix
 	fallbacks
 }
 
@@ -149,24 +150,26 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	r, indexes := t.Stream.router, t.chunks[sequence].indexRange
 	c := chunkRouter{router: r, task: t, sequence: sequence, planner: planner, routed: route{destinationsEntry: noEntry, uniform: newDestination(skippedBucket)}}
 	routed, voided := &c.routed, t.voided.Intersect(indexes)
-	if routed.digest = getDigest(t.earlierRoutes); len(t.routes) > 0 {
-		routed.digest = getDigest(t.routes)
+	if routed.cumulativeRoute = getLastRoute(t.earlierRoutes); len(t.routes) > 0 {
+		routed.cumulativeRoute = getLastRoute(t.routes)
 	}
 	if voided.CountMissing(indexes) == 0 {
 		return *routed, nil
 	}
 	encoded, err := t.Stream.storage.Changes.Read(sequence)
-	if err == nil {
-		err = routed.digest.AddChunk(encoded, indexes, voided)
-	}
 	if err != nil {
+		return *routed, err
+	}
+	inheritedEnd, err := t.matchPrefixes(routed, encoded, indexes, voided)
+	if routed.hasInheritedRows = inheritedEnd > indexes.Start; err != nil || inheritedEnd == indexes.End && !t.chunks[sequence].changesCatalog {
 		return *routed, err
 	}
 	r.destinations = r.destinations[:0]
 	r.pending.reset()
 	err = visitEncoded(encoded, func(offset int, next *change.Change) (err error) {
 		target := newDestination(skippedBucket)
-		if c.offset = offset; len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
+		index := indexes.Start + uint64(offset)
+		if c.offset = offset; (index >= inheritedEnd || next.ChangesCatalog()) && (len(voided) == 0 || !voided.Contains(index)) {
 			target, err = c.routeChange(next)
 		}
 		routed.buckets.addBucket(target.old)
@@ -181,6 +184,7 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	if routed.pending, err = r.pending.storeBlocks(t.Stream.storage.Routes, sequence, isUniform && routed.uniform == newDestination(pendingBucket)); err == nil && !isUniform {
 		routed.destinationsEntry, err = t.Stream.storage.Routes.Append(bytes.Clone(r.destinations))
 	}
+	routed.isResumable = routed.isResumable && len(routed.redirections) == 0 && !routed.hasPendingRows()
 	return *routed, err
 }
 

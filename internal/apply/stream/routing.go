@@ -3,6 +3,7 @@ package stream
 import (
 	"maps"
 	"math"
+	"slices"
 
 	"slipstream/internal/apply/backlog"
 	"slipstream/internal/apply/rowset"
@@ -27,8 +28,29 @@ type route struct {
 	redirections      []redirection
 	// table is one of the tables that workers write, for the status.
 	table *rowset.Table
-	// digest covers this chunk and all earlier ones.
+	// hasInheritedRows is set if an inherited prefix has some of the chunk's changes.
+	hasInheritedRows bool
+	cumulativeRoute
+}
+
+// cumulativeRoute describes a chunk together with all earlier ones.
+type cumulativeRoute struct {
 	digest backlog.Digest
+	// confirmedCount is the number of leading inherited prefixes whose digest they have had.
+	confirmedCount int
+	// isResumable is set if none has a pending row or a row of a shadow table. Segments can then hold all their rows.
+	isResumable bool
+}
+
+func getLastRoute(routes []route) cumulativeRoute {
+	if len(routes) == 0 {
+		return cumulativeRoute{isResumable: true}
+	}
+	return routes[len(routes)-1].cumulativeRoute
+}
+
+func (r *route) hasPendingRows() bool {
+	return slices.ContainsFunc(r.pending, func(block pendingBlock) bool { return block.id != 0 })
 }
 
 // redirection sends the rows of a table to a shadow table, from the change with offset on.
@@ -75,6 +97,7 @@ func (r *routing) discardRoutes(sequence int) {
 // CheckCatalog follows a replacement of Shared.Catalog. The stream restarts at its first change of a table
 // whose definition differs, because it may have skipped that table's changes or used an outdated name.
 func (s *Stream) CheckCatalog(previous rowset.Catalog) {
+	s.checkInheritedTables()
 	for id, first := range s.firstChunks {
 		if previous[id] != s.shared.Catalog[id] {
 			s.restartFrom(first)
@@ -103,6 +126,7 @@ func (s *Stream) beginRouting() *Task {
 	s.routeTask = &Task{Kind: Route, Stream: s, Catalog: s.shared.Catalog, first: first, end: end, routeInput: routeInput{
 		chunks: s.chunks[:end], earlierRoutes: s.routes, voided: s.voided.Intersect(rangeset.NewRange(s.getFirstIndex(first), s.getFirstIndex(end))),
 		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys}, allowsShadows: s.shared.MaxPendingChanges > 0,
+		inheritedPrefixes: s.inherited.Prefixes,
 	}}
 	return s.routeTask
 }

@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// segmentGrowthDivisor makes a segment at an interval at least that part of the changes before it, so that their number grows logarithmically.
-	segmentGrowthDivisor = 8
-	// workersPerInterval is the number of workers for which a stream's interval is Limits.SegmentChanges. More workers
-	// apply a longer one in the same time, and would otherwise reach the limit of segments early.
-	workersPerInterval = 4
 	// postponedDivisor gives the changes that may follow a conflict with a segment, as a part of those that a rollback would repeat.
 	postponedDivisor = 4
 	// MaxResumeFactor times Limits.WorkersPerStream bounds the workers of a stream after any number of calls of Resume.
@@ -27,7 +22,8 @@ type preparedTransaction struct {
 }
 
 // ListSegmentIDs returns the prepared transactions that a commit of the stream would include.
-func (s *Stream) ListSegmentIDs() (ids []commit.PreparedID) {
+func (s *Stream) ListSegmentIDs() []commit.PreparedID {
+	ids := s.inherited.ListSegmentIDs()
 	for _, prepared := range s.segments {
 		ids = append(ids, prepared.id)
 	}
@@ -66,24 +62,9 @@ func (w *Worker) needsSegment() bool {
 			return other != w && (other.hasWorkLeft() || other.HasTransaction() && other.state != preparing)
 		})
 	default:
-		isDue := w.getTransactionStart() < w.segmentTarget && w.next >= w.conflictEnd || w.conflictEnd == 0 && w.isIntervalOver()
-		return isDue && s.shared.segmentCount < s.shared.MaxWorkers
+		isRequested := w.getTransactionStart() < w.segmentTarget && w.next >= w.conflictEnd
+		return isRequested && s.shared.segmentCount < s.shared.MaxWorkers || w.isInPrefix() && w.next >= s.nextPrefixEnd
 	}
-}
-
-// isIntervalOver reports whether the worker's transaction has reached Limits.SegmentChanges. Half of
-// that suffices before a subtransaction, because a rollback into a segment repeats all of its earlier work.
-func (w *Worker) isIntervalOver() bool {
-	s := w.stream
-	if s.shared.SegmentChanges == 0 {
-		return false
-	}
-	first := s.getFirstIndex(w.getTransactionStart())
-	limit := max(s.shared.SegmentChanges*uint64(max(len(s.workers)/workersPerInterval, 1)), first/segmentGrowthDivisor)
-	if w.hasWorkLeft() && s.chunks[w.next].latestSubtransaction >= w.writtenEnd {
-		limit /= 2
-	}
-	return s.getFirstIndex(w.next)-first >= limit
 }
 
 func (w *Worker) finishPrepare(id commit.PreparedID) {
@@ -140,11 +121,11 @@ func (s *Shared) HasDiscardedSegments(observed Epoch) bool {
 // ResolveSegmentConflict reports whether the worker has segments, which may be why its step has failed or waits for a prepared transaction.
 // The later rows of its table then become pending while they are few, and otherwise the worker starts again.
 func (w *Worker) ResolveSegmentConflict() bool {
-	if w.getTransactionStart() == 0 || w.next >= w.writtenEnd {
+	if !w.hasSegments() || w.next >= w.writtenEnd {
 		return false
 	}
 	if s, sequence := w.stream, w.findPostponableChunk(); sequence != never && s.postponeTable(s.routes[sequence].table.ID, sequence) {
-		s.conflictStart = min(s.conflictStart, sequence)
+		s.conflictStart, s.hasSegmentConflict = min(s.conflictStart, sequence), true
 		return true
 	}
 	return w.abandonSegments()
@@ -174,15 +155,20 @@ func (s *Stream) reviewPostponement() {
 	}
 }
 
+func (w *Worker) hasSegments() bool {
+	return w.getTransactionStart() > 0 || len(w.stream.inherited.Prefixes) > 0
+}
+
 // abandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
 func (w *Worker) abandonSegments() bool {
-	if w.getTransactionStart() == 0 {
+	if !w.hasSegments() {
 		return false
 	}
-	if w.stream.findSegmentsEnd(w.buckets) > 0 {
+	if w.stream.findSegmentsEnd(w.buckets) > 0 || len(w.stream.inherited.Prefixes) > 0 {
 		w.stream.shared.Logger.Info("rolling back prepared work of an open transaction after a conflict", "stream", w.stream.ID)
 	}
-	w.conflictEnd = max(w.conflictEnd, w.writtenEnd)
+	w.conflictEnd, w.stream.hasSegmentConflict = max(w.conflictEnd, w.writtenEnd), true
+	w.stream.discardInherited(0)
 	w.requestRewind(0)
 	return true
 }
@@ -200,8 +186,8 @@ func (s *Stream) YieldSegments() {
 // The workers that have the most to apply again are split.
 func (s *Stream) Resume(shared *Shared) {
 	s.shared, s.phase, s.routeTask, s.discardTask, s.discarded = shared, Open, nil, nil, nil
-	s.cutoff = cutoff{}
-	shared.segmentCount += len(s.segments)
+	s.cutoff, s.nextPrefixEnd = cutoff{}, 0
+	shared.segmentCount += len(s.ListSegmentIDs())
 	s.BeginReplay(shared.Committed)
 	for index, previous := range s.workers {
 		s.workers[index] = s.newWorker(previous.buckets)

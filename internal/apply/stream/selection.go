@@ -1,25 +1,15 @@
 package stream
 
 import (
-	"slices"
-
 	"slipstream/internal/apply/backlog"
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
 )
 
-// getDigest returns that of the surviving changes in the chunks of routes.
-func getDigest(routes []route) backlog.Digest {
-	if len(routes) == 0 {
-		return backlog.Digest{}
-	}
-	return routes[len(routes)-1].digest
-}
-
 // encodeSelection returns the pending change that names the omitted rows of tables: those since each one's last
 // change of definition or storage that no worker has applied. The stream is Deciding, so it needs no lock.
 func (s *Stream) encodeSelection(tables []change.TableID) ([]byte, error) {
-	selection := backlog.Selection{Digest: getDigest(s.routes), FirstOrdinals: map[change.TableID]uint64{}}
+	selection := backlog.Selection{Digest: getLastRoute(s.routes).digest, FirstOrdinals: map[change.TableID]uint64{}}
 	for _, id := range tables {
 		selection.FirstOrdinals[id] = s.voided.CountMissing(rangeset.NewRange(0, s.router.getTable(id).firstIndex))
 	}
@@ -37,14 +27,13 @@ func (s *Stream) encodeSelection(tables []change.TableID) ([]byte, error) {
 func (s *Stream) appendUnappliedParts(writer *backlog.PartsWriter, sequence int) error {
 	routed, indexes, buckets := &s.routes[sequence], s.chunks[sequence].indexRange, s.findUnappliedBuckets(sequence)
 	voided, unappliedCount := s.voided.Intersect(indexes), routed.buckets.countShared(buckets)
-	hasPendingRows := slices.ContainsFunc(routed.pending, func(block pendingBlock) bool { return block.id != 0 })
 	getParts := func(target destination) backlog.Parts {
 		return backlog.NewParts(target.old == pendingBucket || buckets.hasBucket(target.old), target.new == pendingBucket || buckets.hasBucket(target.new))
 	}
 	switch count := voided.CountMissing(indexes); {
-	case unappliedCount == 0 && !hasPendingRows:
+	case unappliedCount == 0 && !routed.hasPendingRows():
 		writer.Append(0, count)
-	case unappliedCount == routed.buckets.countShared(routed.buckets):
+	case unappliedCount == routed.buckets.countShared(routed.buckets) && !routed.hasInheritedRows:
 		writer.Append(backlog.BothKeys, count)
 	case routed.destinationsEntry == noEntry:
 		writer.Append(getParts(routed.uniform), count)

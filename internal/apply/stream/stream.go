@@ -25,7 +25,9 @@ type Shared struct {
 	// ScaleFactor, from 1 on, is how many times too high the weights may be for lack of CPU time.
 	ScaleFactor float64
 	// IsPaused keeps all workers from beginning a step.
-	IsPaused             bool
+	IsPaused bool
+	// PrefixCount increases whenever a stream has a new prefix.
+	PrefixCount          uint64
 	SpeculativeRollbacks *atomic.Uint64
 	Logger               *slog.Logger
 
@@ -124,12 +126,18 @@ type Stream struct {
 	discardTask *Task
 	// conflictStart is the first chunk from which a conflict with a segment has made rows pending, or never.
 	conflictStart int
+
+	prefixes
+	// inherited has the segments of an earlier process. The router skips their rows. hasConfirmedPrefixes is set once the replay has had them all.
+	inherited            Manifest
+	hasConfirmedPrefixes bool
 }
 
 type chunk struct {
 	indexRange
 	Predecessors
-	size int
+	size           int
+	changesCatalog bool
 	// earlierWeight is the sum over the earlier chunks.
 	weight, earlierWeight rowset.Weight
 	// latestSubtransaction is the sequence number of the latest chunk up to this one that begins a subtransaction, or -1.
@@ -202,7 +210,7 @@ func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors, ca
 	}
 	return func() {
 		if len(added) > 0 {
-			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
+			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), changesCatalog: summary.ChangesCatalog, weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
 			if s.summary.Merge(summary); !s.hasBegun() {
 				s.setWaitingWeight(s.summary.Weight)
 			}
@@ -256,6 +264,7 @@ func (s *Stream) restartFrom(sequence int) {
 func (s *Stream) Abort() {
 	s.phase = Aborted
 	s.setWaitingWeight(0)
+	s.discardInherited(0)
 	s.restartFrom(0)
 }
 
@@ -310,7 +319,7 @@ func (s *Stream) EndDecision() {
 	if slices.ContainsFunc(s.workers, (*Worker).HasTransaction) {
 		s.shared.transactionCount--
 	}
-	s.shared.segmentCount -= len(s.segments)
+	s.shared.segmentCount -= len(s.ListSegmentIDs())
 	s.shared.sealedCount--
 	s.shared.sealedBytes -= s.byteCount
 }

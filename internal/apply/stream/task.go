@@ -53,6 +53,7 @@ func (s *Stream) NextTask() *Task {
 		return nil
 	}
 	s.reviewPostponement()
+	s.reviewInherited()
 	if task := s.beginDiscard(); task != nil {
 		return task
 	}
@@ -62,6 +63,7 @@ func (s *Stream) NextTask() *Task {
 	for _, w := range s.workers {
 		w.advanceWithoutTask()
 	}
+	s.reviewPrefix()
 	for _, w := range s.workers {
 		if task := w.beginTask(); task != nil {
 			return task

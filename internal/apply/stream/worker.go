@@ -43,6 +43,9 @@ type Worker struct {
 	segmentTarget int
 	// conflictEnd is where the worker was when it last abandoned segments. A new one that ends earlier would conflict again.
 	conflictEnd int
+	// hasPassedPrefix refers to the stream's nextPrefixEnd. busyTicks is the time of the steps since that was chosen.
+	hasPassedPrefix bool
+	busyTicks       int
 
 	// A speculative step waits for retryTicks, and for a commit after yieldedAt. retryDelay is the latest delay, in ticks.
 	retryTicks, retryDelay int
@@ -84,6 +87,7 @@ func (w *Worker) hasWorkLeft() bool {
 
 func (w *Worker) requestRewind(sequence int) {
 	w.next = min(w.next, sequence)
+	w.stream.forgetPrefixes(sequence)
 	if sequence < w.writtenEnd {
 		w.rewindTarget = min(w.rewindTarget, sequence)
 		w.discardSegments(sequence)
@@ -100,6 +104,9 @@ func (w *Worker) advanceWithoutTask() {
 	}
 	for routes := w.stream.routes; !w.NeedsRewind() && w.next < len(routes) && routes[w.next].buckets.countShared(w.bucketSet) == 0; {
 		w.next++
+	}
+	if w.isInPrefix() && !w.NeedsRewind() && !w.HasTransaction() && w.next >= w.stream.nextPrefixEnd {
+		w.hasPassedPrefix = true
 	}
 }
 
@@ -125,7 +132,7 @@ func (w *Worker) findBlockReason() string {
 	switch s := w.stream; {
 	case s.phase == Aborted || s.hasJoinedBatch || s.isCutOff:
 		return "nothing: the transaction has ended"
-	case s.isHeldForReplay(w.next):
+	case s.isHeldForReplay(w.next) || s.hasUnconfirmedPrefix():
 		return "log: the replay after a reset"
 	case w.next == len(s.chunks):
 		return "log: the next chunk or the commit"
@@ -235,7 +242,9 @@ func (s *Stream) Tick() bool {
 	for _, w := range s.workers {
 		hasDelayEnded = hasDelayEnded || w.retryTicks == 1
 		w.retryTicks = max(w.retryTicks-1, 0)
-		w.reduceStepTicks(1)
+		if w.reduceStepTicks(1); w.state == stepping {
+			w.busyTicks++
+		}
 	}
 	return s.phase == Finishing && s.checkCutoff() || hasDelayEnded
 }
