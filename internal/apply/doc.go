@@ -23,6 +23,7 @@
 //     worker holds the lock of each row that it wrote, so a commit that writes such a row first makes it roll back.
 //     No chunk passes a commit that changes the catalog, which could alter its meaning without needing its locks.
 //  7. Readers cannot use a shadow table. A table for which a commit omits rows is unavailable from that commit on, also to older snapshots.
+//     The same transaction records which rows: see package backlog.
 //
 // # The deferred queue
 //
@@ -44,6 +45,7 @@
 //	waiter      waits for                                    ended by
 //	dispatcher  room for further commits                     the leader, which needs no further record for those queued
 //	worker      a chunk, or the replay after a Reset         the dispatcher: a chunk, the commit, or stream.CandidateTimeout
+//	worker      the confirmation of inherited prefixes       the same, and then the router
 //	worker      the commits that precede its next chunk      the leader
 //	worker      a retry delay                                the monitor's tick, a rollback, or the stream's turn to commit
 //	worker      a free worker of the pool                    the end of another transaction, or the stream's turn to commit

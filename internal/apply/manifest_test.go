@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -44,7 +45,10 @@ func (s *restartingScenario) startProcess(manifest Manifest) {
 		<-engine.done
 		synctest.Wait()
 		select {
-		case <-s.result:
+		case err := <-s.result:
+			if !errors.Is(err, context.Canceled) {
+				s.t.Error(err)
+			}
 		default:
 		}
 	}

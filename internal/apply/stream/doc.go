@@ -46,7 +46,7 @@
 // # Keeping a stream across a crash of the store
 //
 // A worker can end its transaction with a prepare, as a segment, and continue in a new one. All but the last do so at
-// the commit, and all do when the watchdog is about to end the engine. A stream's list has only segments that the
+// the commit, and all do at intervals and when the watchdog is about to end the engine. A stream's list has only segments that the
 // commit may include: a rewind removes those that it reaches at once, together with the later ones of the same buckets.
 //
 // The next engine resumes the stream as a candidate, and splits the workers that have the most to apply again.
@@ -56,4 +56,16 @@
 // missing, so it waits or fails and never has a wrong result. In a keyless table it may take an identical row instead,
 // which is the same change of the multiset. After any failure, or a wait for a prepared transaction, the table's later rows become
 // pending. If they are many, the worker rolls back its segments and starts again instead. Only a failure without segments counts.
+//
+// # Keeping a stream across a restart of the process
+//
+// At an interval all workers end their segments at one chunk, so these hold a prefix of the stream. A Manifest lists the prefixes
+// without a pending row or a shadow table, each with the digest of its surviving changes. The next process has no chunks and no routes.
+// It inherits the prefixes whose segments are all prepared and whose tables are unchanged, and treats them like segments of every bucket:
+//
+//  1. The router skips the row changes among as many surviving changes as the longest one has. It routes the catalog changes again.
+//  2. No step begins, and the stream cannot commit, unless the present routes have had the digest of each.
+//  3. One that lacks its digest at the end of the replay, or after a later rollback, is rolled back together with the longer ones.
+//
+// So an outdated manifest, or a log with other chunks or other changes, costs only time.
 package stream

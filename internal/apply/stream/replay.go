@@ -144,7 +144,9 @@ func (s *Stream) finishReplay() {
 	if voidedCount > 0 {
 		s.voidRanges(unmatched)
 	}
-	s.shared.Logger.Info("resumed an open transaction after a change of log", "stream", s.ID,
-		"kept_changes", s.voided.CountMissing(rangeset.NewRange(0, s.replay.retainedEnd)), "voided_changes", voidedCount)
+	if s.replay.retainedEnd > 0 {
+		s.shared.Logger.Info("resumed an open transaction after a change of log", "stream", s.ID,
+			"kept_changes", s.voided.CountMissing(rangeset.NewRange(0, s.replay.retainedEnd)), "voided_changes", voidedCount)
+	}
 	s.replay = nil
 }

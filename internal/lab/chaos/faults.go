@@ -85,14 +85,26 @@ var faultKinds = slices.Concat([]faultKind{
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{
 		"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts",
-		"after-shadow-creation", "after-table-action", "before-shadow-drop", "before-table-ready",
+		"after-shadow-creation", "after-table-action", "before-shadow-drop", "before-table-ready", "before-catch-up", "after-backlog-piece",
 	} {
 		kinds = append(kinds, faultKind{
 			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice" || point == "after-early-inserts",
 			inject: func(i *injection) error { return crashAt(i, point, 1+i.random.IntN(3), i.node.KillStore) },
 		})
 	}
+	for _, point := range []string{"before-manifest", "after-manifest"} {
+		kinds = append(kinds, faultKind{name: "crash-" + point, role: cluster.RoleReplica, inject: func(i *injection) error { return crashWithSegments(i, point) }})
+	}
 	return kinds
+}
+
+// crashWithSegments is crashAt with intervals that the workload's transactions reach.
+func crashWithSegments(i *injection, point string) error {
+	arguments := i.node.Arguments
+	i.node.Arguments = append(slices.Clone(arguments), "--segment-rows", "2000")
+	err := i.runUntilCrash(point, 1+i.random.IntN(3), i.node.KillStore)
+	i.node.Arguments = arguments
+	return errors.Join(err, i.node.Start())
 }
 
 // injection is one fault in progress.
