@@ -16,6 +16,11 @@ func (s *Stream) FindFirstChunk(tables map[change.TableID]bool) (sequence int, i
 			sequence = min(sequence, first)
 		}
 	}
+	for id := range s.inherited.Tables {
+		if tables[id] {
+			sequence = 0
+		}
+	}
 	for id := range s.failedTables {
 		isSkipped = isSkipped && !tables[id]
 	}
