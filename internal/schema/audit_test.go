@@ -90,7 +90,7 @@ func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
 		"ALTER TABLE event DETACH PARTITION event_1; ALTER TABLE event ATTACH PARTITION event_1 FOR VALUES IN (1, 3)",
 		"CREATE OR REPLACE VIEW cheap AS SELECT id FROM item WHERE price < 6", "ALTER VIEW cheap SET (security_barrier)",
 		"ALTER POLICY own ON item USING (false)", "UPDATE pg_policy SET polroles = ARRAY['alice'::regrole::oid]", "CREATE POLICY added ON item AS RESTRICTIVE USING (false)",
-		"ALTER FUNCTION get_rate SECURITY DEFINER", "CREATE FUNCTION length(int) RETURNS int RETURN 0", "CREATE DOMAIN added AS int",
+		"ALTER FUNCTION get_rate SECURITY DEFINER",
 		"ALTER DOMAIN code ADD CHECK (VALUE <> 'x')",
 		"ALTER TYPE mood ADD VALUE 'calm'", "CREATE CAST (mood AS int) WITH INOUT", "CREATE OPERATOR ## (LEFTARG = int, RIGHTARG = int, FUNCTION = int4pl)",
 		"CREATE EXTENSION citext", "ALTER TABLE item ADD added int DEFAULT 1", "ALTER TABLE item DROP c", "ALTER TABLE counter ALTER amount DROP NOT NULL",

@@ -178,6 +178,25 @@ func TestCommentOfTableCreatedWithoutTriggers(t *testing.T) {
 	p.checkSameResult("SELECT concat(obj_description('job'::regclass), col_description('job'::regclass, 1))")
 }
 
+func TestFunctionsTypesAndViewsCreatedWithoutTriggersCauseNoSeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+	p.run("SELECT")
+	p.execWithoutTriggers(`CREATE SCHEMA queue; CREATE TYPE queue.state AS ENUM ('new', 'done'); CREATE DOMAIN queue.weight AS int CHECK (VALUE > 0);
+		CREATE TYPE queue.message AS (state queue.state, weight queue.weight); CREATE TYPE queue.span AS RANGE (subtype = int);
+		CREATE FUNCTION queue.count_items() RETURNS bigint RETURN (SELECT count(*) FROM item);
+		CREATE AGGREGATE queue.total(int) (SFUNC = int4pl, STYPE = int);
+		CREATE TABLE queue.job (id int PRIMARY KEY, message queue.message); INSERT INTO queue.job VALUES (1, '(done,2)');
+		CREATE VIEW queue.summary AS SELECT queue.count_items(), queue.total(id), '[1,2)'::queue.span FROM item`)
+	p.run("SELECT")
+	p.run("SELECT")
+	p.copyTables()
+	p.checkSameResult("SELECT concat(summary, job, enum_range(NULL::queue.state)) FROM queue.summary, queue.job")
+	p.checkMatch()
+	p.run("ALTER TYPE queue.state ADD VALUE 'lost'; DROP VIEW queue.summary; DROP FUNCTION queue.count_items")
+	p.checkMatch()
+}
+
 // The command with event triggers precedes the first audit of the object that it uses. Its result must not stay incomplete.
 func TestUseOfObjectCreatedWithoutTriggers(t *testing.T) {
 	t.Parallel()
@@ -197,10 +216,12 @@ func TestUseOfObjectCreatedWithoutTriggers(t *testing.T) {
 		{"CREATE TABLE own (id int) PARTITION BY LIST (id)", "CREATE POLICY visible ON own USING (true)"},
 		{"CREATE TABLE result (id int) PARTITION BY LIST (id)", "CREATE FUNCTION get_result() RETURNS result RETURN NULL::result"},
 		{"CREATE SCHEMA queue", "CREATE TABLE queue.job (id int PRIMARY KEY)"},
-		{"CREATE VIEW one AS SELECT 1 AS n", "SELECT"},
-		{"CREATE TYPE mood AS ENUM ('sad')", "SELECT"},
-		{"CREATE TYPE point3 AS (x int)", "SELECT"},
-		{"CREATE FUNCTION get_one() RETURNS int RETURN 1", "SELECT"},
+		{"CREATE VIEW one AS SELECT 1 AS n", "CREATE VIEW two AS TABLE one"},
+		{"CREATE TYPE mood AS ENUM ('sad')", "CREATE TABLE diary (id int PRIMARY KEY, moods mood[])"},
+		{"CREATE TYPE color AS ENUM ('red')", "ALTER TYPE color ADD VALUE 'blue'"},
+		{"CREATE TYPE point3 AS (x int)", "CREATE TABLE corner (id int PRIMARY KEY, p point3)"},
+		{"CREATE FUNCTION get_one() RETURNS int RETURN 1", "CREATE VIEW three AS SELECT get_one()"},
+		{"CREATE FUNCTION is_visible() RETURNS boolean RETURN true", "CREATE POLICY visible ON ticket USING (is_visible())"},
 	} {
 		p.execWithoutTriggers(test.creation)
 		p.exec(test.use)

@@ -107,6 +107,7 @@
 - [A second command hid a rewrite without event triggers](capture/hidden-rewrite.md)
 - [JIT compilation delayed preflight and each start of a relay](capture/jit-delayed-preflight.md)
 - [An object was lost if it reused the name of one that was dropped without capture](capture/name-reused-after-uncaptured-drop.md)
+- [A function, type or view without an event trigger caused a seed](capture/objects-created-without-triggers.md)
 - [Options for open issues of capture](capture/open-capture-issues.md)
 - [An open transaction locked the publication](capture/publication-lock.md)
 - [A new publication failed the updates of a busy table](capture/publication-of-a-busy-table.md)

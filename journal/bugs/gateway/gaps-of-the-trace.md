@@ -28,6 +28,7 @@ No text broke or forged a record of another session, and no tree reached `postgr
   of `initdb`. Refusing every handler with dynamic SQL while one is missing would hit each replica that has fewer locales than its primary.
   A physical standby on that machine also raises an error that the handler catches, and the test compares with such a server. The answers
   differ only if the handler tells the two SQLSTATEs apart, or if the expression names the collation without using it.
+  Rows in the store's `pg_collation` for the primary's locales would give a standby's error. But definitions could then use them, and fail during apply and not with a refusal. That was not built.
 
 **A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
 Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one

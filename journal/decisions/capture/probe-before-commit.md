@@ -70,8 +70,11 @@ An independent tester (a model) found two ordinary loops that the delay did not 
 
 ## Limits
 
-- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. Finding it would need an audit after each `TRUNCATE`. `TestTruncateHidesAnUndoneWriteToItsTable` is its expected failure.
+- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. `TestTruncateHidesAnUndoneWriteToItsTable` is its expected failure.
+  A later attempt counted every new row version as a change. That found it, but beside a `TRUNCATE` every 10 ms a replica then published nothing until the test's timeout: no trigger can pause that command.
+  pgoutput repeats a table's Relation message after such a write, but also after `TRUNCATE`, so a write inside a truncating transaction stays hidden. The old row's `xmax` names only the first of its writers.
+  What would work is a weaker mark that ends at the last writer's commit without an audit. Replicas would need a new scope, and pgoutput shows neither a subtransaction's ID nor `VACUUM FULL`. It was not built.
 - A direct write to `pg_attribute` or `pg_index` alone is still found through its invalidation. A probe in the microseconds before that message finds it one check later. Reading `pg_locks` in each check would close this, but stalls the lock manager beside a large dump.
 - A capture of roles was not checked, so a new membership could precede the audit of a direct write in the same transaction. It now gets a probe of the catalogs alone (`TestMembershipAwaitsTheAuditOfItsTransaction`). A full check would mark it for its own roles, without end.
-  Marking such a capture would need a probe and a state of its own, and would leave the converse: an audit that precedes the capture of a revoked membership (by reading).
+  The converse, an audit that preceded the capture of a revoked membership, was real too. An audit that has found rows now captures changed roles in its own transaction (`TestAuditIncludesTheRolesOfItsTransactions`).
 - Replicas are stale while a commit awaits a synchronous standby. `TestCommitThatAwaitsAStandbyIsPublishedOnceItIsVisible` replaces the test that expected the opposite.

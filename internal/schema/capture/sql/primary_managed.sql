@@ -54,6 +54,23 @@ WHEN lock_not_available OR deadlock_detected OR internal_error OR undefined_tabl
     RETURN NULL;
 END $$;
 
+-- describe_unreported_relation for any class of describe_objects too.
+CREATE OR REPLACE FUNCTION slipstream.describe_unreported_object(class text, object_oid oid) RETURNS jsonb[]
+LANGUAGE plpgsql STABLE SET lock_timeout = '1ms' AS $$
+DECLARE
+    entries jsonb[];
+BEGIN
+    IF class = 'relation' THEN
+        RETURN slipstream.describe_unreported_relation(object_oid);
+    END IF;
+    entries := ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_objects(class, ARRAY[object_oid], false) entry);
+    RAISE SQLSTATE 'SS001';
+EXCEPTION WHEN SQLSTATE 'SS001' THEN
+    RETURN entries;
+WHEN lock_not_available OR deadlock_detected OR internal_error OR undefined_table OR undefined_object OR undefined_function THEN
+    RETURN NULL;
+END $$;
+
 -- Puts entries before the results of describe_recent_rows, for the relations that replicas may lack or have in an outdated form.
 -- See auditedRow in audit.go. A published table was described, unless an extension has begun to manage it since.
 CREATE OR REPLACE FUNCTION slipstream.add_unreported_relations(recent_rows jsonb[], maximum_age integer) RETURNS jsonb[]
@@ -69,6 +86,13 @@ BEGIN
         SELECT jsonb_set(entry, '{definition,creation}', jsonb_build_array(creation || '{"mode": "observe"}')) FROM unnest(recent_rows) entry,
             slipstream.describe_objects('schema', ARRAY[(entry ->> 'oid')::oid], false) creation
         WHERE entry ->> 'class' = 'schema'
+    ) || ARRAY( -- Nothing shows whether a command has described these. The limit bounds that repeated work after ordinary DDL.
+        SELECT jsonb_set(entry, '{definition,creation}', to_jsonb(creation))
+        FROM (SELECT entry FROM unnest(recent_rows) entry WHERE entry #> '{definition,isRequired}' = 'true' AND entry #> '{definition,compared}' ? 'name'
+                AND (entry ->> 'class' IN ('function', 'type') OR entry ->> 'class' = 'relation' AND entry #>> '{definition,compared,kind}' IN ('v', 'c'))
+                AND (entry ->> 'oid')::oid <> ALL (managed) LIMIT 100) e,
+            slipstream.describe_unreported_object(entry ->> 'class', (entry ->> 'oid')::oid) creation
+        WHERE creation <> '{}'
     ) || ARRAY(
         SELECT slipstream.make_entry('observe', 'relation', oid, 0, 0::oid, jsonb_build_object('isRequired', true, 'isManaged', is_managed,
             -- A store skips an entry whose compared fields all match, unless it has none.
