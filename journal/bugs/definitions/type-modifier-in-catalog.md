@@ -49,4 +49,6 @@ The columns of a load have no modifiers, so a small one is compared after its in
 So the check by type is back, for the binary format only. This time `TestConvertsAgreesWithTheServer` compares it with the server's casts, ranges and the fields of an `interval` included.
 Of the extensions' modifiers it knows that of `geometry`. Those of pgvector reject a value, which also causes the copy.
 
+**Cost.** 69 to 81 ns for a row of eight columns with two modifiers, in three runs of a microbenchmark on a busy machine.
+
 **Test.** `TestValueThatViolatesItsModifierIsNeverConverted` failed for an insert, an update and a load.
