@@ -80,7 +80,7 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-failover", role: rolePrimary, inject: failOver, needsStandby: true, losesData: true},
 	{name: "primary-restore", role: rolePrimary, inject: restorePrimary, needsStandby: true, losesData: true},
 	{name: "primary-return", role: rolePrimary, inject: returnFormerPrimary, needsStandby: true, isExclusive: true},
-}, listCrashPointFaults(), listCloneFaults(), listMemoryFaults(), routerFaultKinds)
+}, listCrashPointFaults(), listCloneFaults(), listSeedFaults(), listMemoryFaults(), routerFaultKinds)
 
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{

@@ -56,7 +56,7 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, the faults of routers need --routers, the crashes of clones need 3 replicas, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, the faults of routers need --routers, the crashes of clones and seeds need 3 replicas, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil
