@@ -62,6 +62,9 @@ func newReplicaCommand() *cobra.Command {
 			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
 			return err
 		}
+		if config.CopySnapshotAge <= 0 {
+			return newUsageError("--copy-snapshot-age is %s, but must be positive", config.CopySnapshotAge)
+		}
 		if config.MaxSnapshotAge < 0 || config.DrainDelay < 0 {
 			return newUsageError("--max-snapshot-age is %s and --drain-delay is %s, but neither may be negative", config.MaxSnapshotAge, config.DrainDelay)
 		}

@@ -33,3 +33,10 @@ func MeasureSpace(path string) (freeBytes, totalBytes int64) {
 	}
 	return int64(status.Bavail) * status.Bsize, int64(status.Blocks) * status.Bsize
 }
+
+// CanCompress reports whether the file system of path is Btrfs or ZFS, which can hold more than MeasureFreeSpace.
+func CanCompress(path string) bool {
+	const btrfsType, zfsType = 0x9123683e, 0x2fc12fc1
+	var status syscall.Statfs_t
+	return syscall.Statfs(path, &status) == nil && (uint32(status.Type) == btrfsType || uint32(status.Type) == zfsType)
+}

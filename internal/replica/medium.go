@@ -42,7 +42,7 @@ func (n *node) getClientStoreAddress() (gateway.StoreAddress, error) {
 	return address, err
 }
 
-// isRestartCostly reports whether a restart of the store would discard a seed, a table copy or the work on a large transaction.
+// isRestartCostly reports whether a restart of the store would interrupt a seed, a table copy or the work on a large transaction.
 func (n *node) isRestartCostly() bool {
 	status := n.getStatus()
 	var changeCount uint64

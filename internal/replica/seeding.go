@@ -20,6 +20,7 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/fillfactor"
 	"slipstream/internal/store/integrity"
+	"slipstream/internal/storefiles"
 )
 
 // seedStore replaces the store with a copy of a peer or of the primary.
@@ -124,7 +125,10 @@ func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result
 		heartbeat = s.requestSeedHeartbeat(ctx, snapshot, cancel)
 		return checkSameDatabase(snapshot.History, hold.History)
 	}
-	config.DataDirectory = s.server.DataDirectory()
+	// A store in memory moves to disk when it has to.
+	if config.DataDirectory = s.server.DataDirectory(); s.medium.GetStatus().Kind != string(storefiles.Memory) && !datadir.CanCompress(s.serverConfig.Directory) {
+		config.MeasureFreeSpace = func() int64 { return datadir.MeasureFreeSpace(s.serverConfig.Directory) }
+	}
 	config.SaveState = func(ctx context.Context, state seed.State) error { return s.savePartialSeed(ctx, state, heartbeat) }
 	if *result, err = seed.Run(ctx, config); err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -17,7 +17,7 @@
 //  4. A record's sums are those of the source's values of exactly the rows in the table.
 //  5. Rows and record change in one transaction, except under a frozenWriter. There the record follows a checkpoint, and has the
 //     lengths of the files. No page within those lengths is written again, and restoreFiles removes the others before any is read.
-//     No write through the WAL touches such a table until a record without lengths is durable.
+//     No write through the WAL touches such a table before the commit of a record without lengths.
 //
 // # Between the tables of a seed
 //

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
@@ -74,6 +76,11 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 			return err
 		}
 	}
+	if l.isLive && len(table.Ranges) > 1 {
+		if err := l.runUnlessChanged(table, func() error { return l.buildMissingIndexes(ctx, table) }); err != nil {
+			return fmt.Errorf("build the indexes of table %s: %w", table.QualifiedName(), err)
+		}
+	}
 	group, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		group.Go(func() error {
@@ -88,6 +95,21 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 		return err
 	}
 	return l.ignoreSchemaChange(schema.IgnoreRowFailure(pool.execute(ctx, "ANALYZE "+table.QualifiedName())))
+}
+
+// buildMissingIndexes follows schema.DropPlainIndexes. Each index has its own transaction, so that a crash loses only one.
+func (l *loader) buildMissingIndexes(ctx context.Context, table *tableLoad) error {
+	return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
+		for builtOID := uint32(0); ; {
+			previousOID := builtOID
+			if err := l.lockTable(ctx, store, table.Table, func(target copyTarget) (err error) {
+				builtOID, err = schema.BuildMissingIndex(ctx, target.conn, target.Table, previousOID, l.config.Logger)
+				return err
+			}); err != nil || builtOID == 0 {
+				return err
+			}
+		}
+	})
 }
 
 // ignoreSchemaChange leaves a table to autovacuum if apply has renamed it, or has ended the session that processed it.

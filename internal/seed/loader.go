@@ -318,16 +318,14 @@ func (l *loader) prepareTables(ctx context.Context, tables []tablestate.Table) (
 			totalWork += int64(len(l.indexStatements[load.ID])+1) * load.getStepWork()
 		}
 		if !load.isCopied() {
-			for _, blocks := range load.listMissingRanges() {
-				missingBytes += blocks.Bytes
-			}
+			missingBytes += load.countMissingBytes()
 		}
 	}
 	if !l.hasPrepared {
 		l.config.Progress.startCopy(totalBytes, missingBytes, missingBytes+totalWork)
 	}
 	l.hasPrepared = true
-	return loads, nil
+	return loads, l.checkFreeSpace(loads)
 }
 
 func (t *tableLoad) getStepWork() int64 { return t.Statistics.HeapBytes / stepWorkDivisor }

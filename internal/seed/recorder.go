@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/notify"
 	"slipstream/internal/seed/scan"
 )
 
@@ -35,6 +36,8 @@ type recorder struct {
 
 	mutex   sync.Mutex
 	pending map[change.TableID]copyRecord
+	// pieceEnds has a buffer of one. It wakes run, so that a piece does not wait for a further interval.
+	pieceEnds chan struct{}
 }
 
 // setSnapshot precedes the first read of a later snapshot.
@@ -54,7 +57,9 @@ func (r *recorder) add(record copyRecord) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record.needsCheckpoint = record.needsCheckpoint || r.pending[record.Table].needsCheckpoint
-	r.pending[record.Table] = record
+	if r.pending[record.Table] = record; record.needsCheckpoint {
+		notify.Wake(r.pieceEnds)
+	}
 }
 
 // run returns when isFinished is closed.
@@ -65,6 +70,7 @@ func (r *recorder) run(ctx context.Context, isFinished <-chan struct{}) error {
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-r.pieceEnds:
 		case <-time.After(r.interval):
 		}
 		if r.isEnabled.Load() {
@@ -101,7 +107,7 @@ func (r *recorder) flushIfUsed(ctx context.Context) error {
 	return r.flush(ctx)
 }
 
-// flush returns when the records that were added before the call are durable.
+// flush commits the records that were added before the call. One that needs no checkpoint becomes durable like its rows, in the order of the WAL.
 func (r *recorder) flush(ctx context.Context) error {
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
@@ -117,14 +123,20 @@ func (r *recorder) flush(ctx context.Context) error {
 	}
 	return r.useStore(ctx, func(store *pgx.Conn) error {
 		var batch pgx.Batch
-		flushSQL := flushWALSQL
+		var flushSQL string
+		if !r.isSaved {
+			flushSQL = flushWALSQL
+		}
 		for _, record := range records {
 			if record.queueSave(&batch); record.needsCheckpoint {
 				flushSQL = "CHECKPOINT"
 			}
 		}
-		if _, err := store.Exec(ctx, flushSQL); err != nil {
-			return fmt.Errorf("write the copied rows to disk: %w", err)
+		if flushSQL != "" {
+			if _, err := store.Exec(ctx, flushSQL); err != nil {
+				return fmt.Errorf("write the copied rows to disk: %w", err)
+			}
+			batch.Queue("SET LOCAL synchronous_commit = on")
 		}
 		if !r.isSaved {
 			if err := r.saveState(ctx, r.snapshot); err != nil {
@@ -133,7 +145,6 @@ func (r *recorder) flush(ctx context.Context) error {
 			r.isSaved, r.isUsed = true, true
 		}
 		crashpoint.Pass(crashpoint.BeforeCopyRecord)
-		batch.Queue("SET LOCAL synchronous_commit = on")
 		if err := pgx.BeginFunc(ctx, store, func(tx pgx.Tx) error { return tx.SendBatch(ctx, &batch).Close() }); err != nil {
 			return fmt.Errorf("record the seed's progress: %w", err)
 		}

@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
 
@@ -147,6 +148,11 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
 			}
 		}
+		if l.isLive && len(table.Ranges) > 1 {
+			if err := schema.DropPlainIndexes(ctx, target.conn, target.Table); err != nil {
+				return fmt.Errorf("drop the indexes that are built after the copy: %w", err)
+			}
+		}
 		if err := l.setStorageOptions(ctx, target, table); err != nil || !table.isRecordedByRange {
 			return err
 		}
@@ -199,7 +205,7 @@ func (l *loader) endPieceIfDue(ctx context.Context, table *tableLoad) error {
 	if table.pieceStart.IsZero() {
 		table.pieceStart = time.Now()
 	}
-	isDue := time.Since(table.pieceStart) >= l.config.RecordInterval && table.remainingRanges.Load() > 1
+	isDue := time.Since(table.pieceStart) >= l.config.getRecordInterval() && table.remainingRanges.Load() > 1
 	if isDue {
 		table.pieceStart = time.Now()
 	}

@@ -26,7 +26,8 @@ const maxPeerFailures = 2
 // DefaultMaxSnapshotAge is that of Config.MaxSnapshotAge.
 const DefaultMaxSnapshotAge = 5 * time.Minute
 
-const defaultRecordInterval = 3 * time.Second
+// maxRecordInterval, together with the time of a checkpoint, bounds the work that a crash costs a seed.
+const maxRecordInterval = 4 * time.Second
 
 // maxRefusalCheckCount is the number of attempts of a seed that schema.CheckRefusals can end. Frequent DDL would otherwise end all.
 const maxRefusalCheckCount = 2
@@ -57,10 +58,10 @@ type Config struct {
 	// SaveState, if set with VisitChanges, makes Run resumable. It returns once the log is known to continue the latest
 	// snapshot of AdmitSnapshot and the State of the previous call, and state is durable.
 	SaveState func(ctx context.Context, state State) error
-	// RecordInterval is the time between the records of a seed's progress.
-	RecordInterval time.Duration
 	// DataDirectory is the store's, and is required with SaveState.
 	DataDirectory string
+	// MeasureFreeSpace, if set, returns the bytes that the store can still write.
+	MeasureFreeSpace func() int64
 	// Resume, if set, is the last argument of SaveState. The store has been started again since, and has not been used.
 	Resume *State
 	// PrepareTable, if set, is called for each table before its rows are written, one call at a time.
@@ -71,7 +72,7 @@ type Config struct {
 }
 
 func (c *Config) setDefaults() {
-	c.MaxSnapshotAge, c.RecordInterval = cmp.Or(c.MaxSnapshotAge, DefaultMaxSnapshotAge), cmp.Or(c.RecordInterval, min(c.MaxSnapshotAge, defaultRecordInterval), defaultRecordInterval)
+	c.MaxSnapshotAge = cmp.Or(c.MaxSnapshotAge, DefaultMaxSnapshotAge)
 	if c.Progress == nil {
 		c.Progress = &Progress{}
 	}
@@ -79,6 +80,8 @@ func (c *Config) setDefaults() {
 		c.Logger = slog.Default()
 	}
 }
+
+func (c *Config) getRecordInterval() time.Duration { return min(c.MaxSnapshotAge, maxRecordInterval) }
 
 // Result says which state of the primary the store holds.
 type Result struct {
@@ -346,7 +349,8 @@ func (s *seeder) newLoader() *loader {
 		return loader
 	}
 	loader.recorder = &recorder{
-		interval: s.config.RecordInterval, useStore: s.useStore, snapshot: loader.snapshot, isUsed: s.isResumable, pending: map[change.TableID]copyRecord{},
+		interval: s.config.getRecordInterval(), useStore: s.useStore, snapshot: loader.snapshot, isUsed: s.isResumable, pending: map[change.TableID]copyRecord{},
+		pieceEnds: make(chan struct{}, 1),
 		saveState: func(ctx context.Context, snapshot *scan.Snapshot) error {
 			s.state.History, s.state.LatestPosition, s.isResumable = snapshot.History, snapshot.Position, true
 			return s.config.SaveState(ctx, s.state)

@@ -143,6 +143,22 @@ func (c testCluster) expectAnyLogLine(node *cluster.Node, texts ...string) {
 	}
 }
 
+// expectIntactAccounts checks the heap, the TOAST table and both indexes with amcheck.
+func (c testCluster) expectIntactAccounts(replicaIndex int) {
+	t := c.t
+	t.Helper()
+	store := c.ConnectStore(t, replicaIndex)
+	pgtest.Exec(t, store, `SET default_transaction_read_only = off`)
+	pgtest.Exec(t, store, `BEGIN; CREATE EXTENSION amcheck`)
+	if count := pgtest.QueryValue[int](t, store, "SELECT count(*) FROM verify_heapam('public.accounts', check_toast => true)"); count != 0 {
+		t.Errorf("amcheck reports %d damaged rows", count)
+	}
+	if count := pgtest.QueryValue[int](t, store, "SELECT count(bt_index_check(indexrelid, true)) FROM pg_index WHERE indrelid = 'public.accounts'::regclass"); count != 2 {
+		t.Errorf("table accounts has %d indexes, expected 2", count)
+	}
+	pgtest.Exec(t, store, "ROLLBACK")
+}
+
 // The messages by which the tests count repeated work.
 const (
 	seedStartMessage    = "msg=seeding "

@@ -1,10 +1,13 @@
 package seeding
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/postgres/pgtest"
@@ -19,6 +22,7 @@ func TestSeedResumesAfterEachStep(t *testing.T) {
 	stopWriter := c.startWriter(writeAccountsSQL + writeOtherTablesSQL)
 
 	c.runUntilCrash(replica, crashpoint.AfterCopyRecord, crashpoint.AfterRange+":2")
+	c.overwriteUnrecordedPages(replica)
 	c.require(c.Relays[0].Restart())
 	c.runUntilCrash(replica, crashpoint.BeforeCopyRecord+":2", crashpoint.MidRepair, crashpoint.AfterIndexBuild,
 		crashpoint.BeforeSeedInstall, crashpoint.AfterSeedInstall, crashpoint.BeforeJoin+":2")
@@ -26,8 +30,8 @@ func TestSeedResumesAfterEachStep(t *testing.T) {
 	c.AwaitReady(t)
 	// A ready replica has all its tables.
 	conn := c.ConnectReplicaWithLongWait(t, 0)
-	if names := pgtest.QueryValue[int](t, c.ConnectStore(t, 0), "SELECT count(*) FROM slipstream.table_state WHERE is_leaf AND state <> 'ready'"); names != 0 {
-		t.Errorf("%d tables of the ready replica are unavailable", names)
+	if count := pgtest.QueryValue[int](t, c.ConnectStore(t, 0), "SELECT count(*) FROM slipstream.table_state WHERE is_leaf AND state <> 'ready'"); count != 0 {
+		t.Errorf("%d tables of the ready replica are unavailable", count)
 	}
 	stopWriter()
 	c.CompareTables(t)
@@ -37,17 +41,7 @@ func TestSeedResumesAfterEachStep(t *testing.T) {
 	c.expectLogLines(replica, 0, tableCopyMessage)
 	c.expectAnyLogLine(replica, repairMessage, "public.accounts")
 	c.expectAnyLogLine(replica, repairMessage, "public.offices")
-
-	store := c.ConnectStore(t, 0)
-	pgtest.Exec(t, store, `SET default_transaction_read_only = off`)
-	pgtest.Exec(t, store, `BEGIN; CREATE EXTENSION amcheck`)
-	if count := pgtest.QueryValue[int](t, store, "SELECT count(*) FROM verify_heapam('public.accounts', check_toast => true)"); count != 0 {
-		t.Errorf("amcheck reports %d damaged rows", count)
-	}
-	if count := pgtest.QueryValue[int](t, store, "SELECT count(bt_index_check(indexrelid, true)) FROM pg_index WHERE indrelid = 'public.accounts'::regclass"); count != 2 {
-		t.Errorf("table accounts has %d indexes, expected 2", count)
-	}
-	pgtest.Exec(t, store, "ROLLBACK")
+	c.expectIntactAccounts(0)
 }
 
 func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
@@ -77,7 +71,12 @@ func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
 		CREATE TABLE created (id int PRIMARY KEY); INSERT INTO created VALUES (1);
 		DELETE FROM accounts WHERE id = 2`)
 	c.ExecPrimary(t, "CLUSTER accounts USING accounts_balance")
+	// The primary crashes while the seed waits for its next snapshot.
+	pgtest.Exec(t, c.ConnectPrimary(t), "BEGIN; CREATE TABLE uncommitted (id int PRIMARY KEY)")
 	c.require(replica.Start())
+	pgtest.WaitUntil(t, "the seed waits for the primary", func() bool { return c.countLogLines(replica, "waiting for a snapshot of the primary") > 0 })
+	c.Primary.Kill()
+	c.require(c.Primary.Start(t.Context()))
 	c.CompareTables(t)
 	c.expectLogLines(replica, 1, seedStartMessage)
 	c.expectLogLines(replica, 1, tableRestartMessage, "public.accounts")
@@ -107,4 +106,44 @@ func TestSeedStartsAgainWithoutItsLog(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(replica.DataDirectory, "seeding.json")); err == nil {
 		t.Error("the seeded replica still has seeding.json")
 	}
+}
+
+// overwriteUnrecordedPages does what a power loss can: it tears the last page of the stopped store's largest heap.
+func (c testCluster) overwriteUnrecordedPages(node *cluster.Node) {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(node.StoreDirectory(), "data", "base", "*", "*"))
+	c.require(err)
+	var largest os.FileInfo
+	var largestPath string
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && (largest == nil || info.Size() > largest.Size()) {
+			largest, largestPath = info, path
+		}
+	}
+	file, err := os.OpenFile(largestPath, os.O_WRONLY, 0)
+	c.require(err)
+	_, err = file.WriteAt(bytes.Repeat([]byte{0x5a}, 4096), largest.Size()-8192)
+	c.require(errors.Join(err, file.Close()))
+}
+
+func TestSeedSurvivesItsSources(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{ReplicaCount: 2, ReplicaArguments: []string{"--seed-method=logical"}})
+	replica, peer := c.Replicas[0], c.Replicas[1]
+	c.emptyReplica(replica)
+	c.ExecPrimary(t, accountsSQL+"CREATE TABLE small (id int PRIMARY KEY); INSERT INTO small VALUES (1)")
+	c.WaitUntilCaughtUp(t)
+	stopWriter := c.startWriter(writeAccountsSQL)
+	c.runUntilCrash(replica, crashpoint.MidRepair, crashpoint.AfterIndexBuild, crashpoint.AfterCopyRecord)
+	stopWriter()
+	c.expectAnyLogLine(replica, repairMessage, "public.accounts")
+	c.expectLogLines(replica, 0, "source=primary")
+
+	c.require(peer.Stop())
+	c.require(replica.Start())
+	c.CompareTables(t)
+	c.expectLogLines(replica, 1, seedStartMessage)
+	c.expectLogLines(replica, 0, tableRestartMessage)
+	c.expectLogLines(replica, 0, tableCopyMessage)
+	c.expectAnyLogLine(replica, "msg=seeded", "source=primary")
 }

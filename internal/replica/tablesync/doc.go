@@ -1,6 +1,6 @@
 // Package tablesync moves tables from tablestate.Copying to tablestate.Ready while the engine keeps
 // applying and the other tables keep serving. The engine and readers ignore such a table, so
-// nothing that happens to it matters until the last step, and a crash repeats at most the copy.
+// nothing that happens to it matters until the last step, and a crash only interrupts the copy (package seed).
 //
 //  1. Note each table's generation, then take a snapshot of a peer or of the primary, at a
 //     position P that is not before the engine's.

@@ -26,6 +26,8 @@ type Statistics struct {
 	InsertedRows, UpdatedRows, LiveRows int64
 	// HeapBytes excludes TOAST; TotalBytes includes it. Neither includes indexes.
 	HeapBytes, TotalBytes int64
+	// LiveBytes is a low estimate of the size of the rows without dead space, from the planner's statistics. It excludes TOAST.
+	LiveBytes int64
 }
 
 // Table is a replicated table as a snapshot has it.
@@ -134,6 +136,12 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
+// liveBytesSQL counts 28 bytes for the header and the line pointer of each row.
+const liveBytesSQL = `
+SELECT least($4::int8, greatest(0, least(reltuples, nullif(pg_stat_get_live_tuples(oid), 0))) * (28 + coalesce((
+    SELECT sum(avg_width * (1 - null_frac)) FROM pg_stats WHERE schemaname = $2::text::name AND tablename = $3::text::name AND NOT inherited), 0)))::int8
+FROM pg_class WHERE oid = $1`
+
 // Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
 // error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
 // those of the present files, so they hold for the snapshot only if a later CopyRange or VisitChangedTables finds no change.
@@ -155,8 +163,11 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.HasOtherColumns, &described.hasExpressions); err != nil {
 			return err
 		}
-		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
-			described.SourceOID, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes)
+		if err := r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
+			described.SourceOID, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes); err != nil || statistics.HeapBytes <= rangeBytes {
+			return err
+		}
+		return r.conn.QueryRow(ctx, liveBytesSQL, described.SourceOID, table.Schema, table.Name, statistics.HeapBytes).Scan(&statistics.LiveBytes)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
