@@ -26,7 +26,9 @@ func (r *run) measureRouterFaults() error {
 		return err
 	}
 	defer stopPooler()
-	for _, endpoint := range []endpoint{r.getRouterEndpoint(), pooler} {
+	router := r.getRouterEndpoint()
+	router.dsn = r.cluster.Routers[0].DSN() // As by default, the driver prepares its statements.
+	for _, endpoint := range []endpoint{router, pooler} {
 		r.logger.Info("reading while replicas fail", "endpoint", endpoint.name, "rate", r.options.ReadRate)
 		if err := r.readDuringFaults(endpoint); err != nil {
 			return fmt.Errorf("reads through %s: %w", endpoint.name, err)
@@ -49,13 +51,18 @@ func (r *run) readDuringFaults(endpoint endpoint) error {
 	notify.Sleep(r.ctx, r.options.WarmUp)
 	startTime, startCount := time.Now(), committed.Load()
 	isMeasuring.Store(true)
+	var resources Resources
+	stopMonitor := startBackground(r.ctx, func(ctx context.Context) error {
+		resources = r.monitorResources(ctx)
+		return nil
+	})
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.Go(func() error { return r.runRebills(ctx, new(atomic.Int64)) })
 	group.Go(func() error { return r.injectReplicaFaults(ctx) })
 	err := group.Wait()
 	isMeasuring.Store(false)
 	seconds, bookingCount := time.Since(startTime).Seconds(), committed.Load()-startCount
-	if err := errors.Join(err, stopReads(), stopBookings()); err != nil {
+	if err := errors.Join(err, stopReads(), stopBookings(), stopMonitor()); err != nil {
 		return err
 	}
 	reads := recorder.summarize()[readPoint]
@@ -66,6 +73,10 @@ func (r *run) readDuringFaults(endpoint endpoint) error {
 	r.addFigure(endpoint.name+"_reads_per_s", float64(reads.Latency.Count)/seconds)
 	r.addFigure(endpoint.name+"_errors", float64(reads.ErrorCount))
 	r.addLatencyFigures(endpoint.name, reads.Latency)
+	r.addFigure(endpoint.name+"_machine_cores", resources.MachineCores)
+	for _, process := range resources.Processes {
+		r.logger.Info("CPU use", "endpoint", endpoint.name, "process", process.Name, "kind", process.Kind, "cores", fmt.Sprintf("%.1f", process.Cores))
+	}
 	return nil
 }
 
