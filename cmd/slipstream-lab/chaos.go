@@ -59,6 +59,7 @@ func newChaosCommand() *cobra.Command {
 	flags.StringVar(&options.PreviousExecutable, "upgrade-from", "", "the slipstream program of the previous release, which the nodes run until they are upgraded under load")
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of replicas")
 	flags.IntVar(&options.RouterCount, "routers", 0, "number of routers, which adds their faults and the promises R1 and R2")
+	flags.IntVar(&options.WritingRouterCount, "writing-routers", 0, "number of those routers that have --primary, and clients that write")
 	flags.StringVar(&options.Source, "source", "auto", "the relays' source: auto, wal or pgoutput")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of consecutive loopback ports (default free ports)")
 	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", "directory of PostgreSQL's programs")

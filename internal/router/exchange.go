@@ -257,6 +257,8 @@ func (e *exchange) relayResponse(message []byte) error {
 	switch isNew := !r.isVerifying(); message[0] {
 	case '1':
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && mayBeNamed
+	case 'E':
+		r.delivery.HasError = true
 	case '3':
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew
 	case 'C':

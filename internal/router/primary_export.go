@@ -75,7 +75,7 @@ func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
 		}
 	}
 	previous := c.backend.digest
-	if c.backend.digest, err = s.readDigest(c); err != nil || previous != "" && previous == c.backend.digest {
+	if c.backend.digest, err = s.readDigest(c); isPrimaryLoss(err) || previous != "" && previous == c.backend.digest {
 		return false, err
 	}
 	if isPinned, err = s.readFullState(c); err != nil {

@@ -19,6 +19,9 @@ func (s *session) routeRequest() error {
 		if found.BeginsTransaction && found.Target != statement.TargetPrimary { // It could not move at its first such type.
 			s.routing.NoteUserTypes()
 		}
+		if found.Target == statement.TargetCatalog && s.getOutageStaleness() > 0 { // The primary's position would bind the later reads.
+			found.Target = statement.TargetReplica
+		}
 		if !s.routing.Route(found.Target, s.server.fleet.view.Load().states, time.Now()) {
 			break
 		}
@@ -35,6 +38,9 @@ func (s *session) routeRequest() error {
 // classifyRequests reads the SQL in messages, and that of the prepared statements which they use.
 func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 	p, dialect := s.primary, s.getDialect()
+	if routines := s.server.primary.routines.Load(); routines != nil {
+		found.WritingNames = routines.writingNames
+	}
 	addStatement := func(name string, isExecuted bool) {
 		definition, isPrimaryOnly := p.statements.statements[name]
 		if isPrimaryOnly {

@@ -15,6 +15,8 @@ type routineEffects struct {
 	placeholderNames []string
 	// volatileNames has the routines that are expected to change anything.
 	volatileNames map[string]bool
+	// writingNames has those whose source shows a write, and their callers. A call needs no replica to refuse it, and so no wait for one.
+	writingNames map[string]bool
 	// hidingNames has the routines for which statement.SessionEffects.HasHiddenState holds, and their callers.
 	// alwaysHidesState is set if a trigger can run one.
 	hidingNames      map[string]bool
@@ -34,29 +36,45 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 	if err != nil {
 		return nil, err
 	}
-	routines := &routineEffects{version: version, volatileNames: map[string]bool{}, hidingNames: map[string]bool{}}
-	placeholderNames, isTrigger, callers := map[string]bool{}, map[string]bool{}, map[string][]string{}
-	var reached []string
+	routines := &routineEffects{version: version, volatileNames: map[string]bool{}}
+	placeholderNames, callers := map[string]bool{}, map[string][]string{}
+	var hidingNames, writingNames, triggerNames []string
 	for _, row := range rows {
 		decodedName, _ := hex.DecodeString(row[0])
 		source, _ := hex.DecodeString(row[1])
-		name, effects := statement.LowerASCII(string(decodedName)), statement.SessionEffects{PlaceholderNames: placeholderNames}
+		name, isTrigger, isVolatile := statement.LowerASCII(string(decodedName)), row[2] == "t", row[3] == "t"
+		effects := statement.SessionEffects{PlaceholderNames: placeholderNames}
 		if effects.AddCode(string(source)); effects.HasHiddenState || effects.HasUnknownCalls {
-			reached = append(reached, name)
+			hidingNames = append(hidingNames, name)
+		}
+		if effects.MayWrite && isVolatile && !isTrigger {
+			writingNames = append(writingNames, name)
+		}
+		if isTrigger {
+			triggerNames = append(triggerNames, name)
+		}
+		if isVolatile || effects.MayAssign {
+			routines.volatileNames[name] = true
 		}
 		for called := range effects.Calls {
 			callers[called] = append(callers[called], name)
 		}
-		isTrigger[name], routines.volatileNames[name] = isTrigger[name] || row[2] == "t", routines.volatileNames[name] || row[3] == "t" || effects.MayAssign
 	}
-	for ; len(reached) > 0; reached = reached[1:] {
-		if name := reached[0]; !routines.hidingNames[name] {
-			routines.hidingNames[name], reached = true, append(reached, callers[name]...)
-			routines.alwaysHidesState = routines.alwaysHidesState || isTrigger[name]
-		}
-	}
+	routines.hidingNames, routines.writingNames = addCallers(hidingNames, callers), addCallers(writingNames, callers)
+	routines.alwaysHidesState = slices.ContainsFunc(triggerNames, func(name string) bool { return routines.hidingNames[name] })
 	routines.placeholderNames = slices.Collect(maps.Keys(placeholderNames))
 	return routines, nil
+}
+
+// addCallers returns names with their direct and indirect callers.
+func addCallers(names []string, callers map[string][]string) map[string]bool {
+	reached := map[string]bool{}
+	for ; len(names) > 0; names = names[1:] {
+		if name := names[0]; !reached[name] {
+			reached[name], names = true, append(names, callers[name]...)
+		}
+	}
+	return reached
 }
 
 // canHideState reports whether statements with effects may have left state through a routine that no export shows.

@@ -94,7 +94,7 @@ func (s *session) explainFault(failed *fault, refusal *pgwire.Error) *pgwire.Err
 		return convertError(failed.cause)
 	}
 	return &pgwire.Error{Code: pgerrcode.SerializationFailure, Hint: "Retry the transaction.",
-		Message: fmt.Sprintf("canceling the transaction because it could not move from its replica to another: %v", failed.cause)}
+		Message: fmt.Sprintf("canceling the transaction because it could not move from its replica to another server: %v", failed.cause)}
 }
 
 // runAttempt sends the span's requests from index on. If the session has no connection, index is 0.

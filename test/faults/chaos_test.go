@@ -62,6 +62,12 @@ func TestPromisesHoldThroughRouters(t *testing.T) {
 		Kinds: []string{"router-*", "replica-kill", "replica-pause", "replica-partition", "store-kill"}})
 }
 
+func TestPromisesHoldForWritesThroughRouters(t *testing.T) {
+	allowParallelRun(t)
+	runChaos(t, chaos.Options{Source: "auto", Seed: 7, FaultCount: 3, RouterCount: 1, WritingRouterCount: 1,
+		Kinds: []string{"primary-kill", "router-partition", "replica-kill"}})
+}
+
 // runChaos judges no delay if options.RecoveryTimeout is set.
 func runChaos(t *testing.T, options chaos.Options) {
 	if runtime.NumCPU() < minSharedCPUCount {

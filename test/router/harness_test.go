@@ -256,6 +256,8 @@ type client struct {
 	name      string
 	conn      *pgconn.PgConn
 	lastError string
+	// omitsWarnings leaves those out of exchange's transcripts. A gateway's differ from PostgreSQL's.
+	omitsWarnings bool
 }
 
 // connect logs in with the test's name as application_name, so the clients of one test share a pool.

@@ -20,8 +20,10 @@ const writeFixture = `
 	CREATE UNLOGGED TABLE unreplicated AS SELECT 7 AS value;
 	GRANT ALL ON event, event_id_seq, unreplicated TO app;
 	CREATE FUNCTION add_event(name text) RETURNS int LANGUAGE sql AS 'INSERT INTO event (name) VALUES (name) RETURNING 1';
+	CREATE FUNCTION add_dynamically(name text) RETURNS int LANGUAGE plpgsql AS
+		'BEGIN EXECUTE ''INSERT INTO event (name) VALUES ($1)'' USING name; RETURN 1; END';
 	CREATE FUNCTION add_quietly() RETURNS int LANGUAGE plpgsql AS
-		'BEGIN INSERT INTO event (name) VALUES (''quiet''); RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+		'BEGIN RETURN add_dynamically(''quiet''); EXCEPTION WHEN OTHERS THEN RETURN 0; END';
 	CREATE FUNCTION parse_number(digits text) RETURNS int LANGUAGE plpgsql AS
 		'BEGIN RETURN digits::int; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
 	CREATE FUNCTION log_in(tenant text) RETURNS text LANGUAGE sql AS
@@ -52,6 +54,7 @@ func TestWrites(t *testing.T) {
 		namedTest{"copy", testCopyFrom},
 		namedTest{"pipelines", testWritePipelines},
 		namedTest{"shared connections", testSharedPrimaryConnections},
+		namedTest{"generated sessions", testRouterAnswersLikeThePrimary},
 		namedTest{"cancel and loss", testCancelAndLossOnPrimary},
 		namedTest{"logins", testPrimaryLogins},
 	)
@@ -71,7 +74,7 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect("DELETE FROM event", "!25006 E")
 	c.expect("ROLLBACK", "I")
 	c.expect("SHOW transaction_isolation", "read committed I")
-	c.expect(onReplica+", add_event('function')", "f 1 I")
+	c.expect(onReplica+", add_dynamically('function')", "f 1 I")
 	c.expect("SELECT add_quietly()", "1 I")
 	c.expect(onReplica+", parse_number('x')", "t 0 I")
 	c.expect(onReplica+", value FROM unreplicated", "f 7 I")
@@ -82,6 +85,10 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect("SELECT FROM missing", "!42P01 I")
 	c.expect("CREATE TABLE created AS SELECT 5 AS value", "I")
 	c.expect("DROP TABLE created; "+onReplica, "f I")
+
+	// A function whose source shows a write needs no replica.
+	f.routerLinks[0].refuse()
+	c.expect("SELECT add_event('direct')", "1 I")
 }
 
 func testOwnWrites(t *testing.T, f *fleet) {
@@ -155,7 +162,7 @@ func testStatementsFollowWrites(t *testing.T, f *fleet) {
 	c := f.connect(t)
 	c.prepare("read", onReplica)
 	c.prepare("write", "UPDATE counter SET value = 5 RETURNING value")
-	c.prepare("hidden", "SELECT add_event('prepared')")
+	c.prepare("hidden", "SELECT add_dynamically('prepared')")
 	c.expectExecution("write", "5 I")
 	c.expectExecution("hidden", "1 I")
 	c.expect("BEGIN", "T")
@@ -270,8 +277,15 @@ func testWritePipelines(t *testing.T, f *fleet) {
 	if response := strings.Join(c.receive(2), " "); response != "parsed first" {
 		t.Fatalf("got %q", response)
 	}
-	c.send(append(execute("SELECT add_event('flushed')"), &pgproto3.Sync{})...)
+	c.send(append(execute("SELECT add_dynamically('flushed')"), &pgproto3.Sync{})...)
 	c.expectResponse("the rest of the group", "parsed 1 I")
+
+	for _, test := range []struct{ first, expected string }{{onReplica, "!40001 I"}, {"SELECT 1 / count(*) FROM counter WHERE false", "I"}} {
+		c.send(append(execute(test.first), &pgproto3.Flush{})...)
+		c.receive(2)
+		c.send(append(execute("INSERT INTO event (name) VALUES ('never')"), &pgproto3.Sync{})...)
+		c.expectResponse("a write after "+test.first, test.expected)
+	}
 
 	// The group is one transaction, and exceeds one request.
 	for _, test := range []struct{ last, expected string }{{"SELECT 1 / (random() * 0)::int", "!22012 I"}, {"SELECT 'last'", "last I"}} {

@@ -43,6 +43,8 @@ type SessionEffects struct {
 	HasHiddenState bool
 	// MayAssign is set by a command that can assign a parameter for the session, or that has code of its own.
 	MayAssign bool
+	// MayWrite is set by the keyword of a command that changes rows.
+	MayWrite bool
 	// HasCopy is set by COPY, and PreparedNames has the statements of PREPARE.
 	HasCopy       bool
 	PreparedNames []string
@@ -105,6 +107,7 @@ func (e *SessionEffects) addCalls(source string, depth int) {
 // addToken consumes the current token.
 func (e *SessionEffects) addToken(s *Scanner) {
 	called := s.current
+	e.MayWrite = e.MayWrite || called.isWord("insert") || called.isWord("update") || called.isWord("delete") || called.isWord("merge")
 	e.MayAssign = e.MayAssign || called.isWord("pg_settings")
 	if s.advance(); !called.isIdentifier() || !s.current.isSymbol('(') {
 		return

@@ -16,7 +16,9 @@ const (
 
 // Routing is what a router needs to know of some statements before it sends them.
 type Routing struct {
-	Target Target
+	// WritingNames is an input: the lower-case names of further functions that need the primary.
+	WritingNames map[string]bool
+	Target       Target
 	// StatementNames are those in PREPARE, EXECUTE and DEALLOCATE.
 	StatementNames []string
 	// ResetsSession is set by DISCARD and DEALLOCATE ALL.
@@ -89,7 +91,7 @@ func (r *Routing) classifyCommand(s Scanner) Target {
 }
 
 func (r *Routing) classifyName(previous, name, next token, isShown bool) Target {
-	var buffer [maxWordSize]byte
+	var buffer [64]byte // A name has at most 63 bytes.
 	lowered := buffer[:0]
 	for _, character := range []byte(strings.Trim(name.text[:min(len(name.text), len(buffer))], `"`)) {
 		lowered = append(lowered, lowerByte(character))
@@ -97,7 +99,7 @@ func (r *Routing) classifyName(previous, name, next token, isShown bool) Target 
 	switch {
 	case name.kind == tokenWord && primaryKeywords[string(lowered)] && !previous.isSymbol('.'):
 		return TargetPrimary
-	case next.isSymbol('(') && primaryFunctions[string(lowered)]:
+	case next.isSymbol('(') && (primaryFunctions[string(lowered)] || r.WritingNames[string(lowered)]):
 		r.ReadsSequenceState = r.ReadsSequenceState || string(lowered) == "currval" || string(lowered) == "lastval"
 		return TargetPrimary
 	case isShown && (standbySettings[string(lowered)] || name.isWord("isolation")), catalogNames[string(lowered)],

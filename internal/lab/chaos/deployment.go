@@ -118,7 +118,9 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 			for index, address := range config.ReplicaAddresses {
 				config.ReplicaAddresses[index] = addLink(config.Name, formatNodeName(cluster.RoleReplica, index), address)
 			}
-			return
+			if !d.options.isWritingRouter(config.Index) {
+				return
+			}
 		}
 		dsn, err := url.Parse(config.PrimaryDSN)
 		if err != nil {
@@ -129,7 +131,10 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		if d.options.HasStandby {
 			dsn.Host += "," + addLink(config.Name, checker.PrimaryNode, "") // addStandby sets the target.
 		}
-		config.PrimaryDSN = dsn.String()
+		if config.PrimaryDSN = dsn.String(); config.Role == cluster.RoleRouter {
+			config.Arguments = append(config.Arguments, "--primary", dsn.Host, "--primary-pool-size", primaryPoolSize)
+			return
+		}
 		if relays, isListed := d.options.listUpstreams()[config.Name]; isListed {
 			config.RelayAddresses = nil
 			for offset := range relays {

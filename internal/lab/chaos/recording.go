@@ -51,6 +51,9 @@ func createRecording(historyPath string, options Options) (*recording, error) {
 	}
 	for index := range options.RouterCount {
 		run.Routers = append(run.Routers, formatNodeName(cluster.RoleRouter, index))
+		if options.isWritingRouter(index) {
+			run.WritingRouters = append(run.WritingRouters, run.Routers[index])
+		}
 	}
 	recorder, err := createRecorder(historyPath, run)
 	if err != nil {
@@ -85,6 +88,9 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 	parcelSQL, err := buildParcelSQL(ctx, conn, r.options.PreviousExecutable != "")
 	if err == nil {
 		_, err = conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+keylessSQL+parcelSQL)
+	}
+	if err == nil && r.options.WritingRouterCount > 0 {
+		_, err = conn.Exec(ctx, routedWriteSchemaSQL)
 	}
 	if err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
@@ -157,7 +163,7 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 			})
 		}
 	}
-	r.startRoutedReaders(observerContext, manifest.Routers[:r.options.RouterCount])
+	r.startRoutedClients(observerContext, writerContext, manifest.Routers[:r.options.RouterCount])
 	if r.freight != nil {
 		r.writers.Go(func() { r.freight.runBookings(writerContext, r.primaryDSN) })
 		r.writers.Go(func() { r.freight.runRebills(writerContext, r.primaryDSN) })
@@ -192,6 +198,9 @@ func (r *recording) finish(ctx context.Context) error {
 	}
 	r.stopObservers()
 	r.observers.Wait()
+	if r.options.WritingRouterCount > 0 && err == nil {
+		err = r.recordRoutedRows(context.WithoutCancel(ctx), writer.conn)
+	}
 	for _, probe := range r.probes {
 		probe.close()
 	}

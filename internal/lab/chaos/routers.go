@@ -29,14 +29,20 @@ var routerFaultKinds = []faultKind{
 	{name: "router-partition", role: cluster.RoleRouter, inject: partitionNode},
 }
 
-// startRoutedReaders gives each router the readers of a replica, and plain ones.
-func (r *recording) startRoutedReaders(ctx context.Context, routers []cluster.NodeEntry) {
+// startRoutedClients gives each router plain readers, and either the readers of a replica or writers.
+func (r *recording) startRoutedClients(ctx, writerContext context.Context, routers []cluster.NodeEntry) {
 	streamIndex := uint64(routerStream)
 	for index, entry := range routers {
 		for readerIndex := range len(readerMeanPauses) + plainReaderCount {
 			streamIndex++
 			random := rand.New(rand.NewPCG(r.options.Seed, streamIndex))
 			reader := &reader{session: session{dsn: entry.DSN}, node: formatNodeName(cluster.RoleRouter, index), recorder: r.recorder}
+			if r.options.isWritingRouter(index) && readerIndex < len(readerMeanPauses) {
+				r.writers.Go(func() {
+					reader.runRoutedWrites(writerContext, random, time.Duration(float64(routedWriterMeanPause)/r.options.Load))
+				})
+				continue
+			}
 			r.observers.Go(func() {
 				if readerIndex < len(readerMeanPauses) {
 					reader.run(ctx, random, time.Duration(float64(readerMeanPauses[readerIndex])/r.options.Load), &r.writeLog)
@@ -57,12 +63,7 @@ func (r *reader) runPlainReads(parent context.Context, random *rand.Rand, meanPa
 		ctx, cancel := context.WithTimeout(parent, readTimeout)
 		read := checker.Read{Node: r.node, Start: r.recorder.now(), MaxStaleness: checker.LagBound, IsPlain: true,
 			Digests: map[checker.Table]checker.Digest{}}
-		conn, err := r.connect(ctx)
-		if err == nil && taggedNumber != r.number {
-			if _, err = conn.Exec(ctx, fmt.Sprint("SET chaos.session = ", r.number)); err == nil {
-				taggedNumber = r.number
-			}
-		}
+		conn, err := r.connectWithTag(ctx, &taggedNumber)
 		if err == nil {
 			err = scanDigests(prefixedRow{conn.QueryRow(ctx, sql), &read.SessionSetting}, smallTables, &read)
 		}
@@ -74,6 +75,17 @@ func (r *reader) runPlainReads(parent context.Context, random *rand.Rand, meanPa
 			notify.Sleep(parent, retryInterval)
 		}
 	}
+}
+
+// connectWithTag returns a connection that has its number in the setting chaos.session. taggedNumber is that of the latest one.
+func (r *reader) connectWithTag(ctx context.Context, taggedNumber *int64) (*pgx.Conn, error) {
+	conn, err := r.connect(ctx)
+	if err == nil && *taggedNumber != r.number {
+		if _, err = conn.Exec(ctx, fmt.Sprint("SET chaos.session = ", r.number)); err == nil {
+			*taggedNumber = r.number
+		}
+	}
+	return conn, err
 }
 
 // prefixedRow scans the first column of a row into first.

@@ -52,6 +52,8 @@ type Options struct {
 	FaultCount                               int
 	// RouterCount adds routers, their readers and their faults.
 	RouterCount int
+	// WritingRouterCount of the routers have the primary, and writers instead of the readers that use transactions.
+	WritingRouterCount int
 	// FollowingRelayCount of the relays follow the others. Every second replica then lists only those.
 	FollowingRelayCount int
 	// HasStandby gives the primary a physical standby, which promotions and restores need.
@@ -109,6 +111,9 @@ func (o Options) startRecording() (*recording, error) {
 	}
 	if o.RouterCount < 0 || o.RouterCount > 0 && o.PreviousExecutable != "" {
 		return nil, fmt.Errorf("the router count is %d, but must not be negative, and must be 0 with a previous release", o.RouterCount)
+	}
+	if o.WritingRouterCount < 0 || o.WritingRouterCount > o.RouterCount {
+		return nil, fmt.Errorf("the count of writing routers is %d, expected 0 to %d", o.WritingRouterCount, o.RouterCount)
 	}
 	if o.JobRowCount != 0 && o.JobRowCount < minJobRowCount {
 		return nil, fmt.Errorf("the row count of jobs is %d, expected 0 or at least %d", o.JobRowCount, minJobRowCount)

@@ -68,6 +68,7 @@ func Check(recorded *History) (*Report, error) {
 		checkSlots(history, episodes, report),
 		checkFreight(history),
 		checkRouterSessions(recorded, history),
+		checkRoutedWrites(recorded),
 		checkRouterAvailability(history, episodes),
 		checkOutages(history, episodes, report),
 	)
@@ -104,6 +105,11 @@ func validateHistory(history *History, oracle *oracle) error {
 	for _, node := range history.Run.Routers {
 		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && read.IsPlain && read.Failure == nil }) {
 			return fmt.Errorf("%s answered no plain read", node)
+		}
+	}
+	for _, node := range history.Run.WritingRouters {
+		if !slices.ContainsFunc(history.RoutedWrites, func(write RoutedWrite) bool { return write.Node == node && write.ReadCount != nil }) {
+			return fmt.Errorf("%s answered no read after a write", node)
 		}
 	}
 	return validateFreight(history)

@@ -26,6 +26,9 @@ type Event struct {
 	HostStall     *HostStall     `json:"host_stall,omitempty"`
 	LoadEnd       Time           `json:"load_end,omitempty"`
 
+	RoutedWrite *RoutedWrite `json:"routed_write,omitempty"`
+	RoutedRow   *RoutedRow   `json:"routed_row,omitempty"`
+
 	FreightWrite     *FreightWrite     `json:"freight_write,omitempty"`
 	FreightRead      *FreightRead      `json:"freight_read,omitempty"`
 	FreightChecksums *FreightChecksums `json:"freight_checksums,omitempty"`
@@ -60,6 +63,10 @@ func ReadHistory(reader io.Reader) (*History, error) {
 			history.Exits = append(history.Exits, *event.Exit)
 		case event.Promotion != nil:
 			history.Promotions = append(history.Promotions, *event.Promotion)
+		case event.RoutedWrite != nil:
+			history.RoutedWrites = append(history.RoutedWrites, *event.RoutedWrite)
+		case event.RoutedRow != nil:
+			history.RoutedRows = append(history.RoutedRows, *event.RoutedRow)
 		case event.HostStall != nil:
 			history.HostStalls = append(history.HostStalls, *event.HostStall)
 		case event.FreightWrite != nil:

@@ -36,14 +36,16 @@ const ExternalSource = "external"
 
 // Run describes the deployment that a history was recorded from.
 type Run struct {
-	FormatVersion int          `json:"format_version"`
-	Seed          uint64       `json:"seed"`
-	Source        string       `json:"source"`
-	StartedAt     time.Time    `json:"started_at"` // wall clock at Time 0
-	Relays        []string     `json:"relays"`
-	Replicas      []string     `json:"replicas"`
-	Routers       []string     `json:"routers,omitempty"`
-	Freight       *FreightLoad `json:"freight,omitempty"`
+	FormatVersion int       `json:"format_version"`
+	Seed          uint64    `json:"seed"`
+	Source        string    `json:"source"`
+	StartedAt     time.Time `json:"started_at"` // wall clock at Time 0
+	Relays        []string  `json:"relays"`
+	Replicas      []string  `json:"replicas"`
+	Routers       []string  `json:"routers,omitempty"`
+	// WritingRouters are those of Routers that have the primary.
+	WritingRouters []string     `json:"writing_routers,omitempty"`
+	Freight        *FreightLoad `json:"freight,omitempty"`
 	// Upstreams lists the relays of each following relay, and of each replica that does not list every relay.
 	Upstreams map[string][]string `json:"upstreams,omitempty"`
 	// JobRowCount is the size of the bulk jobs, or 0 if none ran.
@@ -211,6 +213,8 @@ type History struct {
 	Exits          []Exit
 	Promotions     []Promotion
 	HostStalls     []HostStall
+	RoutedWrites   []RoutedWrite
+	RoutedRows     []RoutedRow
 
 	FreightWrites    []FreightWrite
 	FreightReads     []FreightRead

@@ -19,7 +19,7 @@
 //     slow refusal and maxLossWeight times after a lost connection, and reaches at most two stores that stop during it.
 //  7. Each repetition takes a token from the Budget of its cause, so faults of one kind cannot exhaust the retries of another.
 //  8. A span that may have reached the primary is never sent again. If its connection ends, so does the session.
-//  9. A span moves to the primary only before the client has received a BEGIN's completion or a part of its latest request's response.
+//  9. A span moves to the primary only before the client has received a BEGIN's completion, an error, or a part of its latest request's response.
 //  10. A span starts on a replica only if the session's state on the primary has been exported and pins nothing, and Seen follows
 //     its spans there. One starts on the primary only if that is known to have kept Seen.
 //  11. At most FallbackLimit spans are on the primary for staleness alone.

@@ -83,7 +83,7 @@ func (s *Session) IsBoundToPrimary() bool { return s.primary.hasUnexportedState 
 // CanMoveToPrimary reports whether a span on the replicas can start again on the primary.
 func (s *Session) CanMoveToPrimary() bool {
 	return s.Primary != nil && !s.IsOnPrimary() && s.status == 'I' && !s.isPinned && !s.span.isPinned && !s.span.hasExternalEffect &&
-		!s.span.isTruncated && !s.group.hasBegun && !s.request.hasDelivered
+		!s.span.isTruncated && !s.group.hasBegun && !s.group.hasError && !s.request.hasDelivered
 }
 
 // Route precedes a request's first attempt, and moves the span to the primary if it belongs there. If it returns true,
@@ -161,6 +161,10 @@ func (s *Session) divertToPrimary(fault Fault, action Action, attempt Attempt, n
 }
 
 func (s *Session) decideOnPrimary(fault Fault, attempt Attempt, now time.Time) Action {
+	if fault == FaultMismatch { // The primary has got only requests that a replica has answered, and closing the connection undoes them.
+		s.primary.hasUnexportedState = false
+		return s.giveUp(false)
+	}
 	if s.span.hasReachedPrimary || s.IsBoundToPrimary() && fault != FaultCanceled || fault == FaultHistory {
 		return ActionClose
 	}

@@ -127,6 +127,8 @@ type group struct {
 	// hasBegun is set if the client has received the completion of a BEGIN, and hasChangedState that of another
 	// command whose effect an error does not undo.
 	hasBegun, hasChangedState bool
+	// hasError is set if the client has received an error, after which the rest of the group is skipped.
+	hasError bool
 }
 
 type request struct {
@@ -163,14 +165,14 @@ func (s *Session) NoteExternalEffect() { s.span.hasExternalEffect = true }
 type Delivery struct {
 	// Point is the newest snapshot of the attempt, or zero.
 	Point routerlink.Point
-	// HasBegun and HasChangedState are those of group.
-	HasBegun, HasChangedState bool
+	// HasBegun, HasChangedState and HasError are those of group.
+	HasBegun, HasChangedState, HasError bool
 }
 
 // NoteDelivery must precede each write to the client.
 func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
 	g := &s.group
-	s.request.hasDelivered = true
+	s.request.hasDelivered, g.hasError = true, g.hasError || delivery.HasError
 	g.hasDelivered, g.hasBegun, g.hasChangedState = true, g.hasBegun || delivery.HasBegun, g.hasChangedState || delivery.HasChangedState
 	if point := delivery.Point; point.Position != 0 {
 		// The replica has checked that its history contains Seen. An imported snapshot can be older.
