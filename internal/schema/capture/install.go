@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/schema/script"
+	"slipstream/internal/storedvalue"
 )
 
 //go:embed sql
@@ -22,7 +23,7 @@ func readAssumingSQL(isSourceWAL bool, names ...string) string {
 	return expandSQL(names, "/* managed tables */", readExtensionSQL("managed_tables"),
 		"/* is convertible table */", readExtensionSQL("convertible_table"), "/* has previous decoder */", "false",
 		"/* allows wal-only tables */", fmt.Sprintf("(%t AND %s)", isSourceWAL, script.Read(sqlFiles, "has_no_pgoutput_relay")),
-		"/* is in wrong publication */", "false")
+		"/* is in wrong publication */", "false", "/* t is stored array */", storedvalue.ArrayCondition, "/* t is stored type */", "false")
 }
 
 // readInstallationSQL keeps the queries about extensions out of the plans of eligibility.sql, which each command executes several times.
@@ -30,7 +31,8 @@ func readInstallationSQL() string {
 	return expandSQL(primaryScripts, "/* managed tables */", "SELECT * FROM slipstream.list_managed_relations($1)",
 		"/* is convertible table */", "slipstream.is_convertible_table(c.oid)", "/* has previous decoder */", "slipstream.has_previous_decoder()",
 		"/* allows wal-only tables */", "slipstream.allows_wal_only_tables()",
-		"/* is in wrong publication */", "slipstream.is_in_wrong_publication(c.oid, identity.is_full)")
+		"/* is in wrong publication */", "slipstream.is_in_wrong_publication(c.oid, identity.is_full)",
+		"/* t is stored array */", "(t.oid >= 16384 AND slipstream.is_stored_array(t.oid))", "/* t is stored type */", "slipstream.is_stored_type(t.oid)")
 }
 
 func readExtensionSQL(name string) string {

@@ -75,7 +75,7 @@ LEFT JOIN LATERAL (
         SELECT column_name, part.oid, is_nested OR t.typtype <> 'd' AND t.oid <> 'pg_catalog.xml[]'::regtype
         FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (
             SELECT t.typbasetype WHERE t.typtype = 'd'
-            UNION ALL SELECT t.typelem WHERE CASE WHEN t.typelem <> 0 AND t.typlen = -1 THEN is_nested OR NOT /* is stored array */ END
+            UNION ALL SELECT t.typelem WHERE CASE WHEN t.typelem <> 0 AND t.typlen = -1 THEN is_nested OR NOT /* t is stored array */ END
             UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE t.typtype = 'r' AND rngtypid = t.oid
             UNION ALL SELECT rngtypid FROM pg_catalog.pg_range WHERE t.typtype = 'm' AND rngmultitypid = t.oid
             UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute
@@ -93,9 +93,9 @@ LEFT JOIN LATERAL (
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format'
-        WHEN CASE WHEN NOT is_nested AND c.relkind = 'r' AND t.oid >= 16384 AND t.typelem <> 0 AND /* is stored array */
+        WHEN CASE WHEN NOT is_nested AND c.relkind = 'r' AND t.oid >= 16384 AND t.typelem <> 0 AND /* t is stored array */
             THEN NOT /* allows wal-only tables */ END THEN 'which has no binary format, so it needs the source wal on every relay'
-        WHEN CASE WHEN t.oid >= 16384 AND /* is stored type */ THEN /* has previous decoder */ END
+        WHEN CASE WHEN t.oid >= 16384 AND /* t is stored type */ THEN /* has previous decoder */ END
             THEN 'which a relay of the previous release cannot decode; upgrade every relay, or drop its slot and alter the table' END) p(problem)
     -- A value that cannot be decoded comes first: see is_comparison_refusal.
     WHERE problem IS NOT NULL OR (t.typtype <> 'b' OR t.typelem <> 0 AND t.typlen = -1 OR t.typname = 'varchar') AND t.oid = ANY (ARRAY(

@@ -179,8 +179,7 @@ END $$;
 -- See internal/storedvalue.
 CREATE OR REPLACE FUNCTION slipstream.has_stored_type(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_attribute, LATERAL (SELECT * FROM pg_type WHERE oid = atttypid OFFSET 0) t
-        WHERE attrelid = table_oid AND atttypid >= 16384 AND /* is stored type */);
+    RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND CASE WHEN atttypid >= 16384 THEN slipstream.is_stored_type(atttypid) END);
 END $$;
 
 -- Whether relays replicate tables without a key, or NULL until one has recorded that in this function's comment (identity.go).

@@ -11,12 +11,23 @@ BEGIN
         AND NOT slipstream.has_previous_decoder() AND /* has no pgoutput relay */;
 END $$;
 
+-- See internal/storedvalue. As a part of a larger query, these conditions would cost each command about 2 ms.
+CREATE OR REPLACE FUNCTION slipstream.is_stored_array(type_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT /* is stored array */ FROM pg_type t WHERE oid = type_oid) IS TRUE;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_stored_type(type_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT /* is stored type */ FROM pg_type t WHERE oid = type_oid) IS TRUE;
+END $$;
+
 -- Whether the table needs that publication, under REPLICA IDENTITY FULL or another one.
 CREATE OR REPLACE FUNCTION slipstream.is_wal_only(table_oid oid, is_full boolean) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND CASE WHEN attisdropped THEN false
         WHEN is_full AND attgenerated = 'v' THEN true
-        WHEN atttypid >= 16384 THEN (SELECT /* is stored array */ FROM pg_type t WHERE oid = atttypid) END);
+        WHEN atttypid >= 16384 THEN slipstream.is_stored_array(atttypid) END);
 END $$;
 
 -- Whether a published table has to enter or leave that publication.
