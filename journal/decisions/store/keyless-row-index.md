@@ -63,3 +63,9 @@ These had no stable hash, so each batch of deletes read all rows that agreed in 
 In PL/pgSQL the digest took 2.6 µs for a pair of integers, and as an inlined SQL function 0.8 µs.
 The digest ignores trailing NULLs, so `ADD ATTRIBUTE` outdates nothing. **Wrong guess:** that a `tsquery` has one image. Its input and receive functions
 order the operands differently, so the hint compares its binary format.
+
+## A second look at the cost of appends
+
+With 600,000 rows in transactions of 100, a replica used 2.2 to 3.2 s of CPU time for a keyless log and 1.9 to 2.3 s with a serial key, on a busy machine.
+A profile showed no single cause. The largest difference, 13% of the extra samples, was `_bt_compare`: rows with one time arrive in no order of the next column.
+Skipping `clearArrayFlags` for tables without arrays should have saved 3%, and three alternating runs showed no gain (4.4 to 5.6 s before, 4.3 to 6.1 s after, for a million rows), so it was not kept.

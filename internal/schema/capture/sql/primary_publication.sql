@@ -205,7 +205,6 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
         'reason', reason, 'isUnexpected', CASE WHEN reason IS NULL THEN false ELSE NOT slipstream.is_intended_refusal(table_oid) END))
     FROM (SELECT CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published')
         WHEN slipstream.has_stored_type(table_oid) OR slipstream.sends_generated_columns(table_oid)
-            OR slipstream.is_wal_only(table_oid, (SELECT relreplident = 'f' FROM pg_class WHERE oid = table_oid))
             THEN '/* stored type reason */' END OFFSET 0) r(reason)
 $$;
 

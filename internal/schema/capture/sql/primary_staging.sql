@@ -64,8 +64,8 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped) THEN
         RETURN false;
     END IF;
-    RETURN (slipstream.get_generated_publication()
-        = ANY (slipstream.list_publications_in_snapshot(table_oid) || slipstream.choose_publication(table_oid))) IS TRUE;
+    RETURN ARRAY[slipstream.get_generated_publication(), '/* wal publication */']
+        && (slipstream.list_publications_in_snapshot(table_oid) || slipstream.choose_publication(table_oid));
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.has_staging_columns() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
