@@ -86,8 +86,10 @@ func (s *Stream) findDuePrefixEnd() (end int) {
 	if start > 0 || len(s.inherited.Prefixes) > 0 {
 		tickLimit = max(tickLimit/laterIntervalDivisor, s.preparedTicks/segmentGrowthDivisor) / divisor
 	}
+	// The time of a light stream is that of its lock waits. Its segments could block a commit, which rolls back those of all streams.
+	isHeavy := s.isLarge() || s.summary.Weight >= s.shared.getWeightLimit(1)
 	if s.shared.SegmentChanges > 0 && s.getFirstIndex(end)-first >= changeLimit ||
-		s.shared.SegmentTicks > 0 && s.phase == Open && s.getBusyTicks() >= tickLimit && s.routes[end-1].isResumable {
+		s.shared.SegmentTicks > 0 && s.phase == Open && isHeavy && s.getBusyTicks() >= tickLimit && s.routes[end-1].isResumable {
 		return end
 	}
 	return 0
