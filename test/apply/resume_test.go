@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"slipstream/internal/change"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/postgres/pgtest"
@@ -37,22 +38,27 @@ func TestCatchUpResumes(t *testing.T) {
 		resumesCatchUp("after_piece", crashpoint.AfterBacklogPiece, resumeMessage),
 		resumesCatchUp("after_decision", crashpoint.AfterDecision, resumeMessage),
 		resumesCatchUp("before_ready", crashpoint.BeforeTableReady, catchUpMessage),
-		// The log has other changes at the position of the record, as it can after a change of the relay's source.
-		{"other_changes", resumedFixture, func(s *scenario) {
-			s.mayCopyTables = true
-			store := s.cluster.ConnectStore(s.T, 0)
-			position := pgtest.QueryValue[string](s.T, store, "SELECT slipstream.position()::text")
-			pgtest.Exec(s.T, store, fmt.Sprintf(`
-				CREATE FUNCTION slipstream.move_record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.position = '%s'; RETURN NEW; END $$;
-				CREATE TRIGGER move_record BEFORE INSERT ON slipstream.catch_up FOR EACH ROW WHEN (NEW.selection IS NOT NULL) EXECUTE FUNCTION slipstream.move_record();
-				ALTER TABLE slipstream.catch_up ENABLE ALWAYS TRIGGER move_record`, position))
-			s.requireNoError(s.cluster.Replicas[0].Stop())
-			s.crashReplica(crashpoint.BeforeCatchUp, func() { s.exec(resumedBackfill) })
-			if s.compareTables(); s.countLogLines("their digest is") != 1 {
-				s.Error("the log does not report the other digest")
-			}
-		}},
+		copiesInstead("other_changes", "slipstream.position()", "their digest is"),
+		copiesInstead("trimmed_log", "'0/100'::pg_lsn", change.ErrGap.Error()),
 	})
+}
+
+// copiesInstead returns a case in which a catch-up's record has another position than its commit. The log
+// then lacks it or has other changes there, as it can after its retention or a change of the relay's source.
+func copiesInstead(name, positionSQL, expectedMessage string) testCase {
+	return testCase{name, resumedFixture, func(s *scenario) {
+		s.mayCopyTables = true
+		store := s.cluster.ConnectStore(s.T, 0)
+		pgtest.Exec(s.T, store, fmt.Sprintf(`
+			CREATE OR REPLACE FUNCTION slipstream.move_record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.position = '%s'; RETURN NEW; END $$;
+			CREATE OR REPLACE TRIGGER move_record BEFORE INSERT ON slipstream.catch_up FOR EACH ROW WHEN (NEW.selection IS NOT NULL) EXECUTE FUNCTION slipstream.move_record();
+			ALTER TABLE slipstream.catch_up ENABLE ALWAYS TRIGGER move_record`, pgtest.QueryValue[string](s.T, store, "SELECT "+positionSQL+"::text")))
+		s.requireNoError(s.cluster.Replicas[0].Stop())
+		s.crashReplica(crashpoint.BeforeCatchUp, func() { s.exec(resumedBackfill) })
+		if s.compareTables(); s.countLogLines(expectedMessage) != 1 {
+			s.Errorf("the log has %q %d times; expected once", expectedMessage, s.countLogLines(expectedMessage))
+		}
+	}}
 }
 
 // resumesTransaction returns a case in which the replica is killed once it has saved a part of an open transaction, which then runs endSQL.
