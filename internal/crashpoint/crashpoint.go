@@ -77,6 +77,7 @@ const (
 	BeforeCopyRecord  Point = "before-copy-record"
 	AfterCopyRecord   Point = "after-copy-record"
 	MidRepair         Point = "mid-repair"
+	MidMerge          Point = "mid-merge"
 	AfterIndexBuild   Point = "after-index-build"
 	BeforeSeedInstall Point = "before-seed-install"
 	AfterSeedInstall  Point = "after-seed-install"

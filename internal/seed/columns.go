@@ -43,7 +43,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 		values = append(values, value)
 	}
 	tag, err := store.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.column_0 copied",
-		table.QualifiedName(), table.ColumnList(), strings.Join(values, ", ")))
+		target.QualifiedName(), table.ColumnList(), strings.Join(values, ", ")))
 	if err != nil {
 		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, err))
 	}

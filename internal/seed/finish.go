@@ -71,6 +71,13 @@ func (l *loader) indexTables(ctx context.Context, pool *storePool, copied <-chan
 
 func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLoad) error {
 	defer crashpoint.Pass(crashpoint.AfterIndexBuild)
+	if table.hasDeferredChecks {
+		if err := l.runUnlessChanged(table, func() error {
+			return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error { return l.completeTable(ctx, store, table) })
+		}); err != nil {
+			return err
+		}
+	}
 	if table.isChanged.Load() && !l.isLive {
 		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
 			return err

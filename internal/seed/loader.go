@@ -71,13 +71,17 @@ type tableLoad struct {
 	*scan.Table
 	stage      stage
 	sourceName string
-	// position is that of the earliest snapshot whose rows the table has.
+	// position is that of copyRecord.
 	position change.Position
 	// sourceVersion is empty for a table that is too small to be resumed. Otherwise repairKey is the result of loadRepairKey.
 	sourceVersion string
 	repairKey     []keyColumn
 	// isRecordedByRange is set if each transaction that writes rows also updates the table's record.
 	isRecordedByRange bool
+	// isResumed is set if the table has rows of an earlier snapshot, and writesSideTable during its repair in a seed.
+	isResumed, writesSideTable bool
+	// hasLaterPieces and hasDeferredChecks are set by finishCopy.
+	hasLaterPieces, hasDeferredChecks bool
 	// hasBegun is set once a worker has taken a range, and isPaused if ranges are left for the next snapshot.
 	hasBegun, isPaused bool
 	remainingRanges    atomic.Int64
@@ -199,7 +203,9 @@ func (l *loader) copyFromSnapshots(ctx context.Context, tables []tablestate.Tabl
 		if err != nil {
 			return nil, nil, err
 		}
-		l.isLaterSnapshot = true
+		if !l.isLaterSnapshot { // Once it is set, completeTable can be reading it.
+			l.isLaterSnapshot = true
+		}
 		l.setSource(opened)
 		l.recorder.setSnapshot(opened.snapshot)
 	}
@@ -382,13 +388,17 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 	return err
 }
 
-func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied chan<- *tableLoad) error {
+func (l *loader) useWorkerConnections(ctx context.Context, use func(*scan.Reader, *pgx.Conn) error) error {
 	reader, err := l.snapshot.OpenReader(ctx)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
+	return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error { return use(reader, store) })
+}
+
+func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied chan<- *tableLoad) error {
+	return l.useWorkerConnections(ctx, func(reader *scan.Reader, store *pgx.Conn) error {
 		for task, isFound := queue.takeTask(); isFound; task, isFound = queue.takeTask() {
 			table := task.table
 			table.pieceMutex.RLock()
@@ -415,10 +425,7 @@ func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied cha
 
 // finishCopy follows the last range of a table.
 func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
-	if table.hasFailedRange.Load() {
-		return nil
-	}
-	needsCheckpoint := table.frozen != nil && table.frozen.hasRows
+	table.hasLaterPieces = table.frozen != nil && table.frozen.hasRows
 	if table.needsRetry.Load() {
 		table.frozen.close()
 		return nil
@@ -429,28 +436,36 @@ func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx
 			return fmt.Errorf("commit the rows of table %s: %w", table.QualifiedName(), err)
 		}
 	}
+	table.hasDeferredChecks = l.canDeferChecks(table)
 	if err := l.runUnlessChanged(table, func() error {
-		if err := l.refuseChangedValue(ctx, store, table); err != nil {
+		if err := l.refuseChangedValue(ctx, store, table); err != nil || table.hasDeferredChecks {
 			return err
 		}
-		if err := l.repairSeededTable(ctx, reader, store, table); err != nil || table.needsRetry.Load() {
-			return err
-		}
-		if err := l.refuseChangedValue(ctx, store, table); err != nil {
+		if err := l.mergeSideTables(ctx, store, table); err != nil {
 			return err
 		}
 		return l.checkGeneratedValues(ctx, store, table)
-	}); err != nil || table.needsRetry.Load() {
+	}); err != nil {
 		return err
 	}
-	copied <- table // Its indexes are built during the next check, whose refusal waits for them.
-	if err := l.runUnlessChanged(table, func() error { return l.checkModifiedValues(ctx, reader, store, table) }); err != nil || table.isChanged.Load() {
-		return err
+	// Its indexes are built during the next check, whose refusal waits for them.
+	if copied <- table; table.hasDeferredChecks {
+		return nil
 	}
+	return l.runUnlessChanged(table, func() error {
+		err := l.checkModifiedValues(ctx, reader, store, table)
+		if err == nil {
+			l.recordCopy(table)
+		}
+		return err
+	})
+}
+
+// recordCopy follows the last check of a table.
+func (l *loader) recordCopy(table *tableLoad) {
 	record := table.newRecord(stageCopied)
-	record.needsCheckpoint = needsCheckpoint
+	record.needsCheckpoint = table.hasLaterPieces
 	l.recorder.add(record)
-	return nil
 }
 
 // refuseChangedValue returns nil unless searchChangedValues has found a value.

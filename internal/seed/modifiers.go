@@ -58,9 +58,13 @@ func (l *loader) newFieldHasher(table *tableLoad, isBinary bool) *fieldHasher {
 	return &fieldHasher{isHashed: table.HasModifier}
 }
 
+func (l *loader) checksModifiers(table *tableLoad) bool {
+	return l.isFromPrimary && table.Statistics.HeapBytes > 0 && slices.Contains(table.HasModifier, true)
+}
+
 // checkModifiedValues refuses a completely copied table of which the store has converted a value.
 func (l *loader) checkModifiedValues(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad) error {
-	if !l.isFromPrimary || table.Statistics.HeapBytes == 0 || !slices.Contains(table.HasModifier, true) {
+	if !l.checksModifiers(table) {
 		return nil
 	}
 	if receivedSum := table.fieldSum.Load(); receivedSum != 0 { // It is 0 after a copy as text.

@@ -12,10 +12,13 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/rangeset"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/sqltext"
@@ -57,27 +60,30 @@ func loadRepairKey(ctx context.Context, store *pgx.Conn, table tablestate.Table)
 	return key, err
 }
 
-// repairTable gives the table the rows that the present snapshot has in its copied blocks. It deletes each key that the
-// log has since the earliest snapshot, and copies the present rows of those keys. It can be repeated after a crash.
-func (l *loader) repairTable(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad) error {
+// repairTable advances the table's position to that of the present snapshot. It deletes each key that the log has in between, and copies
+// the present rows of those keys. It can be repeated after a crash. A seed's table has no index yet, so its repairs go to a side table: see merge.go.
+func (l *loader) repairTable(ctx context.Context, table *tableLoad) error {
 	if table.position == l.snapshot.Position {
 		return nil
+	}
+	// A repair writes the record itself, so the seed's state has to name this snapshot first.
+	if err := l.recorder.flushIfUsed(ctx); err != nil {
+		return err
 	}
 	startTime := time.Now()
 	var changeCount int64
 	err := useStore(ctx, l.config, l.database, func(keys *pgx.Conn) error {
 		encoder, err := l.collectChangedKeys(ctx, keys, table)
-		if err != nil || encoder.changeCount == 0 {
+		if err != nil {
 			return err
 		}
-		if err := l.deleteChangedRows(ctx, keys, table); err != nil {
-			return err
+		if changeCount = encoder.changeCount; changeCount > 0 {
+			if err := l.replaceChangedRows(ctx, keys, table, min(maxBatchKeys, 1+maxBatchKeyBytes/encoder.maxKeyBytes), changeCount); err != nil {
+				return err
+			}
 		}
-		crashpoint.Pass(crashpoint.MidRepair)
-		changeCount = encoder.changeCount
-		return visitKeyConditions(ctx, keys, table, min(maxBatchKeys, 1+maxBatchKeyBytes/encoder.maxKeyBytes), func(condition string) error {
-			return l.copyRange(ctx, reader, store, rangeTask{table: table, blocks: scan.BlockRange{Condition: condition}})
-		})
+		_, err = keys.Exec(ctx, "UPDATE slipstream.copy_progress SET position = $2 WHERE id = $1", uint32(table.ID), int64(l.snapshot.Position))
+		return err
 	})
 	if errors.Is(err, change.ErrGap) {
 		return fmt.Errorf("%w: %w", errUnrepairable, err)
@@ -87,8 +93,55 @@ func (l *loader) repairTable(ctx context.Context, reader *scan.Reader, store *pg
 	l.config.Logger.Info("updated the rows of an earlier snapshot", "table", table.FormatName(), "from", table.position, "to", l.snapshot.Position,
 		"changes", changeCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	table.position = l.snapshot.Position
-	_, err = store.Exec(ctx, "UPDATE slipstream.copy_progress SET position = $2 WHERE id = $1", uint32(table.ID), int64(table.position))
-	return err
+	return nil
+}
+
+// replaceChangedRows follows collectChangedKeys. No range of the table is running.
+func (l *loader) replaceChangedRows(ctx context.Context, keys *pgx.Conn, table *tableLoad, batchSize int, changeCount int64) error {
+	copiedBlocks := table.getCopiedBlocks()
+	if !l.isLive {
+		if err := prepareSideTables(ctx, keys, table); err != nil {
+			return err
+		}
+		copiedBlocks, table.isRecordedByRange, table.writesSideTable = rangeset.Set[int64]{allBlocks}, true, true
+		defer func() { table.isRecordedByRange, table.writesSideTable = false, false }()
+	}
+	var sums checkSums
+	if err := l.writeAtomically(ctx, keys, table, func(target copyTarget) (err error) {
+		sums, err = deleteRows(ctx, target, table, "pg_temp.changed_keys")
+		return err
+	}); err != nil {
+		return err
+	}
+	table.addWritten(emptyRange, sums)
+	crashpoint.Pass(crashpoint.MidRepair)
+
+	conditions := make(chan string)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(conditions)
+		return visitKeyConditions(ctx, keys, table, copiedBlocks, batchSize, func(condition string) error {
+			select {
+			case conditions <- condition:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	for range min(maxCopyWorkers, scheduling.GetCount(), int(changeCount)/batchSize+1) {
+		group.Go(func() error {
+			return l.useWorkerConnections(ctx, func(reader *scan.Reader, store *pgx.Conn) error {
+				for condition := range conditions {
+					if err := l.copyRange(ctx, reader, store, rangeTask{table: table, blocks: scan.BlockRange{Condition: condition}}); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
 }
 
 // listKeyNames returns the quoted names of the key's columns in the table, and in the temporary table changed_keys.
@@ -189,47 +242,40 @@ func (e *keyEncoder) writeKey(values []change.Value) error {
 	return err
 }
 
-// deleteChangedRows deletes the rows of changed_keys, and subtracts their values from the table's sums.
-func (l *loader) deleteChangedRows(ctx context.Context, keys *pgx.Conn, table *tableLoad) error {
-	var sums checkSums
-	err := l.writeAtomically(ctx, keys, table, func(target copyTarget) (err error) {
-		if target.Revision != table.Revision {
-			return scan.ErrTableChanged
-		}
-		names, _ := table.listKeyNames()
-		modified := target.listModifiedColumns(table)
-		returned := strings.Join(slices.Concat([]string{"true AS slipstream_is_deleted"}, table.GeneratedColumns, modified), ", ")
-		if _, err := target.conn.Exec(ctx, fmt.Sprintf(`ANALYZE pg_temp.changed_keys; SET LOCAL work_mem = '256MB';
-			CREATE TABLE pg_temp.deleted_rows AS WITH deleted AS (DELETE FROM ONLY %s WHERE (%s) IN (TABLE pg_temp.changed_keys) RETURNING %s) TABLE deleted`,
-			target.QualifiedName(), strings.Join(names, ", "), returned)); err != nil {
-			return err
-		}
-		if len(table.GeneratedColumns) > 0 {
-			sums.Generated, err = pgclient.QueryValue[uint64](ctx, target.conn, "SELECT "+formatHashSum(table.GeneratedColumns)+" FROM pg_temp.deleted_rows")
-		}
-		if err == nil && table.fieldSum.Load() != 0 {
-			sums.Fields, err = target.hashFields(ctx, "pg_temp.deleted_rows", modified)
-		}
-		if sums = (checkSums{-sums.Generated, -sums.Fields}); err != nil {
-			return err
-		}
-		return addToRecord(ctx, target.conn, table.ID, emptyRange, sums)
-	})
-	if err == nil {
-		table.addWritten(emptyRange, sums)
+// deleteRows deletes the target's rows whose keys are in the relation keys. It returns the negative of their sums, which it has added to the table's record.
+func deleteRows(ctx context.Context, target copyTarget, table *tableLoad, keys string) (sums checkSums, err error) {
+	if target.Revision != table.Revision {
+		return sums, scan.ErrTableChanged
 	}
-	return err
+	names, _ := table.listKeyNames()
+	modified := target.listModifiedColumns(table)
+	returned := strings.Join(slices.Concat([]string{"true AS slipstream_is_deleted"}, table.GeneratedColumns, modified), ", ")
+	if _, err := target.conn.Exec(ctx, fmt.Sprintf(`ANALYZE %[1]s; SET LOCAL work_mem = '256MB'; CREATE TEMPORARY TABLE deleted_rows ON COMMIT DROP
+		AS WITH deleted AS (DELETE FROM ONLY %[2]s WHERE (%[3]s) IN (TABLE %[1]s) RETURNING %[4]s) TABLE deleted`,
+		keys, target.QualifiedName(), strings.Join(names, ", "), returned)); err != nil {
+		return sums, err
+	}
+	if len(table.GeneratedColumns) > 0 {
+		sums.Generated, err = pgclient.QueryValue[uint64](ctx, target.conn, "SELECT "+formatHashSum(table.GeneratedColumns)+" FROM pg_temp.deleted_rows")
+	}
+	if err == nil && table.fieldSum.Load() != 0 {
+		sums.Fields, err = target.hashFields(ctx, "pg_temp.deleted_rows", modified)
+	}
+	if sums = (checkSums{-sums.Generated, -sums.Fields}); err != nil {
+		return sums, err
+	}
+	return sums, addToRecord(ctx, target.conn, table.ID, emptyRange, sums)
 }
 
-// visitKeyConditions divides changed_keys into conditions for the source, which select each row of the copied blocks at most once.
-func visitKeyConditions(ctx context.Context, keys *pgx.Conn, table *tableLoad, batchSize int, visit func(condition string) error) error {
+// visitKeyConditions divides changed_keys into conditions for the source, which select each row of those blocks at most once.
+func visitKeyConditions(ctx context.Context, keys *pgx.Conn, table *tableLoad, copied rangeset.Set[int64], batchSize int, visit func(condition string) error) error {
 	names, temporaryNames := table.listKeyNames()
 	var aggregates, bounds []string
 	for _, name := range temporaryNames {
 		aggregates = append(aggregates, "array_agg("+name+")::text")
 	}
 	var blockCondition string
-	if copied := table.getCopiedBlocks(); copied.CountMissing(allBlocks) > 0 {
+	if copied.CountMissing(allBlocks) > 0 {
 		for _, blocks := range copied {
 			bounds = append(bounds, fmt.Sprintf("[%d,%d)", blocks.Start, blocks.End))
 		}

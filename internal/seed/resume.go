@@ -138,6 +138,7 @@ func (l *loader) setStorageOptions(ctx context.Context, target copyTarget, table
 // startTable discards all that has been copied.
 func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLoad, mayHaveRows bool) error {
 	table.position, table.copiedBlocks, table.isRecordedByRange = l.snapshot.Position, nil, l.isLive && table.sourceVersion != ""
+	table.isResumed = false
 	table.generatedSum.Store(0)
 	table.fieldSum.Store(0)
 	l.openFrozenWriter(table, false)
@@ -146,6 +147,11 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
 			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
 				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
+			}
+		}
+		if l.isLaterSnapshot && table.sourceVersion != "" {
+			if err := table.dropSideTables(ctx, target.conn); err != nil {
+				return err
 			}
 		}
 		if l.isLive && len(table.Ranges) > 1 {
@@ -160,27 +166,17 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 	})
 }
 
-// continueTable repairs the table at once if it has a key index, which rejects outdated rows, or if any change prevents the repair.
-// Otherwise finishCopy does so, because without an index each repair reads the whole table.
 func (l *loader) continueTable(ctx context.Context, store *pgx.Conn, table *tableLoad, record copyRecord) error {
-	table.position, table.copiedBlocks, table.isRecordedByRange = record.Position, record.Blocks, l.isLive
+	table.position, table.copiedBlocks, table.isRecordedByRange, table.isResumed = record.Position, record.Blocks, l.isLive, true
 	table.addWritten(emptyRange, record.Sums)
 	l.config.Logger.Info("resuming the copy of a table", "table", table.FormatName(), "position", record.Position)
+	if err := l.repairTable(ctx, table); err != nil || l.isLive {
+		return err
+	}
 	if len(record.FileEnds) > 0 {
 		l.openFrozenWriter(table, true)
 	}
-	if !l.isLive {
-		err := l.writeTable(ctx, store, table.Table, func(target copyTarget) error { return l.setStorageOptions(ctx, target, table) })
-		if err != nil || table.repairKey != nil {
-			return err
-		}
-	}
-	reader, err := l.snapshot.OpenReader(ctx)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	return l.repairTable(ctx, reader, store, table)
+	return l.writeTable(ctx, store, table.Table, func(target copyTarget) error { return l.setStorageOptions(ctx, target, table) })
 }
 
 func (l *loader) openFrozenWriter(table *tableLoad, hasRows bool) {
@@ -262,29 +258,6 @@ func (l *loader) pauseTable(ctx context.Context, table *tableLoad, copied chan<-
 		copied <- table
 	} else {
 		table.isPaused = !table.needsRetry.Load()
-	}
-	return err
-}
-
-// repairSeededTable follows the last range of a table that a seed has copied from several snapshots.
-func (l *loader) repairSeededTable(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad) error {
-	if l.isLive || table.position == l.snapshot.Position {
-		return nil
-	}
-	// The repair writes through the WAL, so the files must not be shortened any more.
-	record := table.newRecord(stagePartial)
-	record.needsCheckpoint = true
-	l.recorder.add(record)
-	if err := l.recorder.flush(ctx); err != nil {
-		return err
-	}
-	table.frozen, table.isRecordedByRange = nil, true
-	err := l.repairTable(ctx, reader, store, table)
-	if errors.Is(err, errUnrepairable) {
-		l.config.Logger.Warn("the copy of a table starts again", "table", table.FormatName(), "reason", err)
-		table.repairKey = nil
-		table.needsRetry.Store(true)
-		return nil
 	}
 	return err
 }

@@ -89,10 +89,17 @@ func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Ta
 
 // writeAtomically is writeTable, in a transaction unless a frozenWriter has the rows. They commit together with their checks and the table's record.
 func (l *loader) writeAtomically(ctx context.Context, store *pgx.Conn, table *tableLoad, write func(copyTarget) error) error {
-	if l.isLive || table.frozen != nil && !table.isRecordedByRange {
+	if l.isLive || table.frozen != nil {
 		return l.writeTable(ctx, store, table.Table, write)
 	}
-	return pgx.BeginFunc(ctx, store, func(pgx.Tx) error { return l.writeTable(ctx, store, table.Table, write) })
+	return pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
+		return l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
+			if table.writesSideTable {
+				target.Schema, target.Name = sideSchema, table.getSideTableName()
+			}
+			return write(target)
+		})
+	})
 }
 
 // appendAddedColumns extends the source's selectList, which has the columns of table, by the values of those that were added

@@ -24,7 +24,7 @@ func TestSeedResumesAfterEachStep(t *testing.T) {
 	c.runUntilCrash(replica, crashpoint.AfterCopyRecord, crashpoint.AfterRange+":2")
 	c.overwriteUnrecordedPages(replica)
 	c.require(c.Relays[0].Restart())
-	c.runUntilCrash(replica, crashpoint.BeforeCopyRecord+":2", crashpoint.MidRepair, crashpoint.AfterIndexBuild,
+	c.runUntilCrash(replica, crashpoint.BeforeCopyRecord+":2", crashpoint.MidRepair, crashpoint.MidMerge, crashpoint.AfterIndexBuild,
 		crashpoint.BeforeSeedInstall, crashpoint.AfterSeedInstall, crashpoint.BeforeJoin+":2")
 	c.require(replica.Start())
 	c.AwaitReady(t)
@@ -134,7 +134,7 @@ func TestSeedSurvivesItsSources(t *testing.T) {
 	c.ExecPrimary(t, accountsSQL+"CREATE TABLE small (id int PRIMARY KEY); INSERT INTO small VALUES (1)")
 	c.WaitUntilCaughtUp(t)
 	stopWriter := c.startWriter(writeAccountsSQL)
-	c.runUntilCrash(replica, crashpoint.MidRepair, crashpoint.AfterIndexBuild, crashpoint.AfterCopyRecord)
+	c.runUntilCrash(replica, crashpoint.MidRepair, crashpoint.BeforeSeedInstall)
 	stopWriter()
 	c.expectAnyLogLine(replica, repairMessage, "public.accounts")
 	c.expectLogLines(replica, 0, "source=primary")

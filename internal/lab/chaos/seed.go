@@ -12,11 +12,11 @@ import (
 // That seed, and the table copies until the replica's next start, take a new snapshot after very little work.
 func listSeedFaults() (kinds []faultKind) {
 	for _, point := range []crashpoint.Point{
-		crashpoint.AfterRange, crashpoint.BeforeCopyRecord, crashpoint.AfterCopyRecord, crashpoint.MidRepair,
+		crashpoint.AfterRange, crashpoint.BeforeCopyRecord, crashpoint.AfterCopyRecord, crashpoint.MidRepair, crashpoint.MidMerge,
 		crashpoint.AfterIndexBuild, crashpoint.BeforeSeedInstall, crashpoint.AfterSeedInstall, crashpoint.BeforeJoin,
 	} {
 		kinds = append(kinds, faultKind{
-			name: "crash-" + string(point), role: cluster.RoleReplica, losesData: true, needsPeers: true, needsFreight: point == crashpoint.MidRepair,
+			name: "crash-" + string(point), role: cluster.RoleReplica, losesData: true, needsPeers: true, needsFreight: point == crashpoint.MidRepair || point == crashpoint.MidMerge,
 			inject: func(i *injection) error { return crashSeedAt(i, point) },
 		})
 	}
