@@ -40,10 +40,11 @@ func newUncapturedError(key description.ObjectKey, name, verb string) error {
 }
 
 // removeMatchingEntriesSQL returns the audit $1 without the entries whose fields all equal the stored ones. That is true
-// of nearly all, and the store finds it out faster than checkRow.
+// of nearly all, and the store finds it out faster than checkRow. It also removes the columns, indexes and publications of the tables $2.
 const removeMatchingEntriesSQL = `
 SELECT jsonb_build_object('isDeparsed', audit -> 'isDeparsed', 'entries', ARRAY(
-	SELECT e FROM jsonb_array_elements(audit -> 'entries') e WHERE NOT coalesce((
+	SELECT e FROM jsonb_array_elements(audit -> 'entries') e
+	WHERE (e ->> 'class' NOT IN ('column', 'index', 'replication') OR (e -> 'parent')::bigint NOT IN (SELECT unnest($2::oid[])::bigint)) AND NOT coalesce((
 		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,precedesRewrite}'::text[]
 			- CASE e #> '{definition,copied,privileges}' WHEN 'null' THEN 'file' ELSE '' END) ELSE stored = value END)
 		FROM slipstream.object, jsonb_each(e #> '{definition,compared}' || coalesce(nullif(e #> '{definition,copied}', 'null'), '{}')),
@@ -59,8 +60,8 @@ type auditDifferences struct {
 }
 
 // listAuditDifferences takes an entry of ClassAudit.
-func listAuditDifferences(ctx context.Context, store *pgx.Conn, e *description.Entry) (audit auditDifferences, _ error) {
-	encoded, err := pgclient.QueryValue[[]byte](ctx, store, removeMatchingEntriesSQL, string(e.Definition.Encode()))
+func listAuditDifferences(ctx context.Context, store *pgx.Conn, e *description.Entry, ignoredTables []uint32) (audit auditDifferences, _ error) {
+	encoded, err := pgclient.QueryValue[[]byte](ctx, store, removeMatchingEntriesSQL, string(e.Definition.Encode()), ignoredTables)
 	err = cmp.Or(err, description.DecodeJSON(encoded, &audit))
 	return audit, err
 }
@@ -71,7 +72,7 @@ func (r *reconciler) checkAudit(ctx context.Context, e *description.Entry) error
 	if err != nil || state.isSeededAfter(r.payload) {
 		return err
 	}
-	audit, err := listAuditDifferences(ctx, r.conn, e)
+	audit, err := listAuditDifferences(ctx, r.conn, e, nil)
 	if err != nil {
 		return err
 	}

@@ -285,7 +285,13 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 
 // addAudit adds the relations for which the audit differs from the stored descriptions.
 func (p *scopePlanner) addAudit(ctx context.Context, e *description.Entry) error {
-	audit, err := listAuditDifferences(ctx, p.conn, e)
+	var relationsInScope []uint32
+	for key := range p.scope.objects {
+		if key.Class == description.ClassRelation {
+			relationsInScope = append(relationsInScope, key.OID)
+		}
+	}
+	audit, err := listAuditDifferences(ctx, p.conn, e, relationsInScope)
 	for index := 0; index < len(audit.Entries) && err == nil; index++ {
 		different := &audit.Entries[index]
 		relations := listOwningRelations(different.Key(), different.Parent)

@@ -20,6 +20,7 @@ const deferAllArgument = "--max-schema-work=1ns"
 
 const deferralSetUpSQL = `
 	CREATE TABLE other (id int PRIMARY KEY, amount int); INSERT INTO other VALUES (1, 0);
+	CREATE TABLE padding (id int PRIMARY KEY, body text); ALTER TABLE padding ALTER body SET STORAGE EXTERNAL;
 	CREATE TABLE archive.event (id int PRIMARY KEY); CREATE TABLE first_altered (id int PRIMARY KEY);
 	CREATE TABLE sales.event (id int PRIMARY KEY, amount int, note text) PARTITION BY RANGE (id);
 	CREATE TABLE sales.event_1 PARTITION OF sales.event FOR VALUES FROM (0) TO (100);
@@ -63,11 +64,11 @@ var deferredQueries = []string{
 
 var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()"}
 
-// holdQueueSQL keeps the deferred queue's session in its commit while slipstream.test_hold has a row.
+// holdQueueSQL keeps the deferred queue's session in its commit while slipstream.test_hold names a table that it sees.
 const holdQueueSQL = `
-	CREATE TABLE slipstream.test_hold ();
+	CREATE TABLE slipstream.test_hold (relname name);
 	CREATE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		WHILE EXISTS (TABLE slipstream.test_hold) LOOP PERFORM count(*), pg_sleep(0.01) FROM generate_series(1, 20000); END LOOP;
+		WHILE EXISTS (SELECT FROM slipstream.test_hold NATURAL JOIN pg_class) LOOP PERFORM count(*), pg_sleep(0.01) FROM generate_series(1, 20000); END LOOP;
 		RETURN NULL;
 	END $$;
 	CREATE TRIGGER hold BEFORE DELETE ON slipstream.deferred_change EXECUTE FUNCTION slipstream.wait_for_release();
@@ -83,6 +84,7 @@ func TestDeferredSchemaChanges(t *testing.T) {
 		e.addReplica()
 		pgtest.Exec(t, e.cluster.ConnectStore(t, 0), holdQueueSQL)
 		e.compareDuringDeferral()
+		e.deferLargeTransaction()
 		for index, point := range []crashpoint.Point{crashpoint.AfterDeferredSave, crashpoint.BeforeDeferredCommit, crashpoint.AfterDeferredCommit} {
 			e.crashDuringDeferral(point, index)
 		}
@@ -97,7 +99,7 @@ func TestDeferredSchemaChanges(t *testing.T) {
 func (e *episode) holdDeferredQueue(columnName string) (store *pgx.Conn) {
 	e.cluster.CompareTables(e.T)
 	store = e.cluster.ConnectStore(e.T, 0)
-	pgtest.Exec(e.T, store, "INSERT INTO slipstream.test_hold DEFAULT VALUES")
+	pgtest.Exec(e.T, store, "INSERT INTO slipstream.test_hold VALUES ('first_altered')")
 	e.runControlStatement("ALTER TABLE first_altered ADD " + columnName + " int")
 	return store
 }
@@ -159,6 +161,26 @@ func (e *episode) compareDuringDeferral() {
 		e.Errorf("a snapshot of the deferral shows %q and error %v afterwards, expected 40001", actual.lines, actual.err)
 	}
 	e.cluster.CompareTables(e.T)
+}
+
+// largeMigrationSQL exceeds the size up to which the leader defers a whole transaction, and has a shadow table and rows that catch up.
+const largeMigrationSQL = `
+	BEGIN; INSERT INTO padding SELECT id, repeat('x', 1 << 20) FROM generate_series(1, 70) id;
+	CREATE TABLE loaded (id int PRIMARY KEY); INSERT INTO loaded SELECT generate_series(1, 40000);
+	ALTER TABLE sales.event ADD backfilled int; INSERT INTO sales.event (id, backfilled) SELECT id, id FROM generate_series(40000, 80000) id; COMMIT`
+
+func (e *episode) deferLargeTransaction() {
+	e.cluster.CompareTables(e.T)
+	store := e.cluster.ConnectStore(e.T, 0)
+	pgtest.Exec(e.T, store, "INSERT INTO slipstream.test_hold VALUES ('loaded')")
+	e.runControlStatement(largeMigrationSQL)
+	e.runControlStatement("UPDATE loaded SET id = -id WHERE id < 10; UPDATE sales.event SET backfilled = 0 WHERE id = 40000")
+	if actual := e.connectFreshReader("postgres").runQuery(e.Context(), "SELECT count(*) FROM padding"); !slices.Contains(actual.lines, `"70"|`) {
+		e.Errorf("the rows that workers have applied are %q with error %v, expected 70 during the deferral", actual.lines, actual.err)
+	}
+	pgtest.Exec(e.T, store, "DELETE FROM slipstream.test_hold")
+	e.cluster.CompareTables(e.T, "public.padding")
+	e.runControlStatement("DROP TABLE padding")
 }
 
 // writeAroundMigration changes a table and others in a way that a lost or a repeated commit would show.
