@@ -15,7 +15,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if link.Bound == "" || link.previous != nil {
 		r.touchTable(link.parent)
 	}
-	r.isSelectionStale = true
+	r.isSelectionStale, r.hasNewLink = true, true
 	parent, parentError := r.findCreated(ctx, description.ClassRelation, link.parent)
 	child, childError := r.findCreated(ctx, description.ClassRelation, link.OID)
 	if parent == nil || child == nil {

@@ -130,6 +130,8 @@ type reconciler struct {
 	redisplayed, unflagged []uint32
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
+	// hasNewLink is set by createLink.
+	hasNewLink bool
 	// libraryDifferences is nil until loadLibraryDifferences has run.
 	libraryDifferences map[string]string
 	indexStatements    map[change.TableID][]string

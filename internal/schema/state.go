@@ -269,7 +269,9 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted && !isNewChild || r.isSeeding && status.State == tablestate.Ready {
 		return err
 	}
-	_, err = r.conn.Exec(ctx, "SELECT slipstream.install_guard($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
+	// No plan can have a new relation, except through a parent.
+	isInNoPlan := table.previous == nil && !r.hasNewLink
+	_, err = r.conn.Exec(ctx, "SELECT slipstream."+choose(isInNoPlan, "create_guard", "install_guard")+"($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
 	return err
 }
 

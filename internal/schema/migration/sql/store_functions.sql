@@ -54,8 +54,8 @@ BEGIN
     RETURN true;
 END $$;
 
--- Guards are in pg_catalog so that pg_dump skips them.
-CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- Guards are in pg_catalog so that pg_dump skips them. This alone suffices for a relation that no plan can have yet.
+CREATE OR REPLACE FUNCTION slipstream.create_guard(table_oid oid, generation bigint) RETURNS oid LANGUAGE plpgsql AS $$
 DECLARE
     guard text := 'slipstream_guard_' || table_oid::text;
     is_sequence boolean := (SELECT relkind = 'S' FROM pg_class WHERE oid = table_oid);
@@ -66,14 +66,21 @@ BEGIN
         CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
     EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
     SELECT oid INTO guard_oid FROM pg_statistic_ext WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace;
-    -- Other sessions learn of it at the commit. Each further one would only make this session plan all its statements again.
-    IF current_setting('slipstream_apply.has_invalidated_plans', true) IS DISTINCT FROM 'on' THEN
-        PERFORM slipstream.invalidate_plans(guard_oid), set_config('slipstream_apply.has_invalidated_plans', 'on', true);
-    END IF;
     IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
         UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE oid = guard_oid;
         UPDATE pg_depend SET refobjid = table_oid
         WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
+    END IF;
+    RETURN guard_oid;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    guard_oid oid := slipstream.create_guard(table_oid, generation);
+BEGIN
+    -- Other sessions learn of it at the commit. Each further one would only make this session plan all its statements again.
+    IF current_setting('slipstream_apply.has_invalidated_plans', true) IS DISTINCT FROM 'on' THEN
+        PERFORM slipstream.invalidate_plans(guard_oid), set_config('slipstream_apply.has_invalidated_plans', 'on', true);
     END IF;
 END $$;
 
