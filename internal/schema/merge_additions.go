@@ -35,6 +35,8 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*description
 	first := payloads[0]
 	if joined, count := joinDrops(payloads); count > 1 {
 		return joined, count, nil
+	} else if joined, count = joinRewrites(payloads); count > 1 {
+		return joined, count, nil
 	}
 	run := additionRun{joined: new(*first), entryIndexes: map[description.ObjectKey]int{}}
 	if len(payloads) == 1 || !mayOnlyAdd(first) && !mayOnlyCreate(first) ||

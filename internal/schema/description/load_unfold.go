@@ -18,6 +18,8 @@ type loadUnfolder struct {
 	// open has the loads that have begun, and ended those whose ends are the latest changes.
 	open  map[change.TableID]*heldLoad
 	ended []*heldLoad
+	// previousPayload is that of the latest change that is no row of a load.
+	previousPayload []byte
 }
 
 type heldLoad struct {
@@ -49,37 +51,35 @@ func (u *loadUnfolder) addChange(next *change.Change) error {
 		load.rows = next.AppendTo(load.rows)
 		return nil
 	}
-	if !isEnd {
+	previousPayload := u.previousPayload
+	if u.previousPayload = next.Payload; !isEnd && (next.Op != change.OpSchema || !bytes.HasPrefix(next.Payload, loadBeginPrefix)) {
+		u.unfolded = next.AppendTo(u.unfolded)
+		return nil
+	}
+	event := parseOnlyEntry(next.Payload)
+	if event == nil || isEnd != (u.open[change.TableID(event.OID)] != nil) {
+		return errIrregularLoad
+	}
+	id := change.TableID(event.OID)
+	if isEnd {
+		u.ended = append(u.ended, u.open[id])
+		delete(u.open, id)
+		return nil
+	}
+	// The beginning of a load has the effect of a rewrite. Without it, the rewrites of consecutive partitions are reconciled together.
+	if previous := parseOnlyEntry(previousPayload); previous == nil || previous.Class != ClassRewrite || previous.OID != event.OID {
 		u.unfolded = next.AppendTo(u.unfolded)
 	}
-	if isEnd || next.Op == change.OpSchema && bytes.HasPrefix(next.Payload, loadBeginPrefix) {
-		return u.addEvents(next.Payload)
-	}
-	return nil
+	described, err := event.Definition.Decode()
+	u.open[id] = &heldLoad{action: change.TableAction{Table: id, ReplacesRows: true, IsLoad: true, PrecedesLoadedRows: true,
+		HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column LoadColumn) bool { return column.RowTypeDigest != 0 })}}
+	return err
 }
 
-// addEvents takes a result of EncodeLoadBegin or EncodeLoadEnd.
-func (u *loadUnfolder) addEvents(encoded []byte) error {
-	parsed, err := ParsePayload(encoded)
-	if err != nil {
-		return err
-	}
-	for _, e := range parsed.Entries {
-		id := change.TableID(e.OID)
-		switch load := u.open[id]; {
-		case e.Class == ClassLoaded && load != nil:
-			delete(u.open, id)
-			u.ended = append(u.ended, load)
-		case e.Class == ClassLoad && load == nil:
-			described, err := e.Definition.Decode()
-			if err != nil {
-				return err
-			}
-			u.open[id] = &heldLoad{action: change.TableAction{Table: id, ReplacesRows: true, IsLoad: true, PrecedesLoadedRows: true,
-				HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column LoadColumn) bool { return column.RowTypeDigest != 0 })}}
-		default:
-			return errIrregularLoad
-		}
+// parseOnlyEntry returns nil unless encoded is a payload with one entry.
+func parseOnlyEntry(encoded []byte) *Entry {
+	if parsed, err := ParsePayload(encoded); err == nil && len(parsed.Entries) == 1 {
+		return &parsed.Entries[0]
 	}
 	return nil
 }
