@@ -22,6 +22,8 @@ const (
 	DefaultMaxSchemaWork = 250 * time.Millisecond
 	// tableWork is about the time of a truncation or a change.TableAction.
 	tableWork = 2 * time.Millisecond
+	// minSeriesCommits exceeds the audits that follow one command.
+	minSeriesCommits = 6
 	// maxDeferredCommitBytes bounds the leader's work on one deferred commit, and maxDeferredBytes the queue's memory.
 	maxDeferredCommitBytes, maxDeferredBytes = 64 << 20, 192 << 20
 )
@@ -70,6 +72,23 @@ type deferral struct {
 	byteCount   int
 }
 
+// leaderRound describes the catalog changes among the commits that the leader has taken from the inbox together.
+// Rounds grow if a series of those outpaces it.
+type leaderRound struct {
+	// catalogCommitCount counts those that remain, and schemaWork is the time that the others have taken.
+	catalogCommitCount int
+	schemaWork         time.Duration
+}
+
+func newLeaderRound(commits []queuedCommit) (round leaderRound) {
+	for index := range commits {
+		if commits[index].summary.ChangesCatalog {
+			round.catalogCommitCount++
+		}
+	}
+	return round
+}
+
 // commitOutline is what decides whether a transaction is deferred.
 type commitOutline struct {
 	// payloads are the primary's schema changes.
@@ -111,7 +130,8 @@ func (e *Engine) mayDefer(position change.Position) bool {
 
 // needsDeferral reports whether a transaction that changes the catalog would keep the leader for too long, alone or as part of a series.
 func (e *Engine) needsDeferral(outline commitOutline) bool {
-	return e.deferral != nil || max(outline.work, e.roundSchemaWork) > e.config.MaxSchemaWork
+	isInSeries := e.round.catalogCommitCount >= minSeriesCommits && e.round.schemaWork > e.config.MaxSchemaWork
+	return e.deferral != nil || outline.work > e.config.MaxSchemaWork || isInSeries
 }
 
 // planDeferral returns nil unless the transaction needs to be deferred, and can be. accept begins or extends the deferral.
@@ -380,7 +400,7 @@ func (e *Engine) endDeferral(ctx context.Context) error {
 		}
 	}
 	e.config.Logger.Info("applied the deferred schema changes", "relations", len(e.deferral.tables), "duration", time.Since(ended.startTime).Round(time.Millisecond))
-	e.deferral, e.roundSchemaWork = nil, 0
+	e.deferral, e.round.schemaWork = nil, 0
 	e.config.Deferral.EndDeferral()
 	if err := e.reloadAndPublish(ctx, catalog); err != nil {
 		return fmt.Errorf("end the deferral of schema changes: %w", err)

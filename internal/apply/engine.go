@@ -114,9 +114,9 @@ type Engine struct {
 	// Only the leader uses these.
 	history change.History
 	batch   batchWriter
-	// deferral is nil unless commits are deferred. roundSchemaWork is the time spent on catalog changes since the leader emptied the inbox.
-	deferral        *deferral
-	roundSchemaWork time.Duration
+	// deferral is nil unless commits are deferred.
+	deferral *deferral
+	round    leaderRound
 	// batchSessions are opened on first use, and stored with the mutex. Each keeps its role, and so its backend's caches.
 	batchSessions [batch.MaxSessions]Session
 

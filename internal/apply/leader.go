@@ -52,7 +52,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 
 		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor()))
 		e.batch.hasOutdatedSummaries, e.batch.hasNewEstimates = e.batch.hasNewEstimates, false
-		e.roundSchemaWork = 0
+		e.round = newLeaderRound(commits)
 		for index := range commits {
 			if err := e.addCommit(ctx, &commits[index]); err != nil {
 				return err
@@ -99,6 +99,11 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 		}
 	}
 	e.history = next.history
+	if next.summary.ChangesCatalog {
+		defer func(startTime time.Time) {
+			e.round = leaderRound{e.round.catalogCommitCount - 1, e.round.schemaWork + time.Since(startTime)}
+		}(time.Now())
+	}
 	mustFlush, err := e.deferCommit(ctx, next)
 	if err != nil {
 		return fmt.Errorf("defer the commit at %s: %w", next.Position, err)
@@ -109,9 +114,6 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
-	}
-	if next.summary.ChangesCatalog {
-		defer func(startTime time.Time) { e.roundSchemaWork += time.Since(startTime) }(time.Now())
 	}
 	switch {
 	case !isAlone:
