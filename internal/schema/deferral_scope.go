@@ -21,8 +21,8 @@ import (
 //  1. The queued schema changes alter no object outside the scope. So the store's committed description of any other object is current,
 //     however far the queue has been applied, and the scope is computed from committed descriptions without a lock.
 //  2. With a table, it has the whole inheritance tree. Writing a partition can lock its ancestors, and reading a parent reads its children.
-//  3. Besides relations, it has only dropped schemas and the schemas, enums, domains and functions that the queued changes create.
-//     Nothing outside the scope depends on those. A change of any other object is not deferrable.
+//  3. Besides relations, it has only functions, dropped schemas, and the schemas, enums and domains that the queued changes create.
+//     No row or state of a table outside the scope depends on those. A change of any other object is not deferrable.
 //  4. Its names include each name that one of its objects has had, those of all dependent definitions, and those of the catalogs.
 //  5. A queued audit finds no difference outside the scope, except one that only the catalogs show. So snapshots can resume before it is applied.
 type DeferralScope struct {
@@ -62,8 +62,9 @@ type scopePlanner struct {
 	objects      map[description.ObjectKey]scopedName
 	namedObjects []scopedName
 	names        []schemaAndName
-	// addedRelations are new in the scope.
+	// addedRelations and the stored addedFunctions are new in the scope.
 	addedRelations []uint32
+	addedFunctions []*object
 	// droppedIndexNames are those of indexes without a stored description.
 	droppedIndexNames []string
 	captureEvents     []captureEvent
@@ -80,7 +81,7 @@ func (s *DeferralScope) PlanExtension(ctx context.Context, store *pgx.Conn, enco
 		p.addRelation(uint32(id))
 	}
 	err := p.addPayloads(ctx, encoded)
-	for _, step := range []func(context.Context) error{p.addTablesOfDroppedIndexes, p.addStoredRelations, p.resolveNames} {
+	for _, step := range []func(context.Context) error{p.addTablesOfDroppedIndexes, p.addStoredRelations, p.addFunctionUsers, p.resolveNames} {
 		if err == nil {
 			err = step(ctx)
 		}
@@ -264,7 +265,10 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 		}
 		isDeferrable = isUnchanged || isDrop && stored == nil // A row type or an array is not stored.
 	case description.ClassFunction:
-		if isInScope || isNew {
+		if stored != nil && !isInScope {
+			p.addedFunctions = append(p.addedFunctions, stored)
+			return cmp.Or(p.addName(ctx, e.Key(), stored.fields), p.addName(ctx, e.Key(), e.Definition))
+		} else if isInScope || isNew {
 			return p.addName(ctx, e.Key(), e.Definition)
 		}
 	case description.ClassSchema:
@@ -278,7 +282,7 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 	default:
 	}
 	if !isDeferrable {
-		return newNotDeferrableError(e.Key(), "is neither a relation nor a new schema, enum, domain or function")
+		return newNotDeferrableError(e.Key(), "is no relation, no function, and no new schema, enum or domain")
 	}
 	return nil
 }
@@ -378,8 +382,26 @@ func (p *scopePlanner) addStoredRelations(ctx context.Context) error {
 	if len(storeOIDs) == 0 {
 		return err
 	}
-	dependents, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName],
-		"SELECT DISTINCT coalesce((SELECT nspname::text FROM pg_namespace WHERE oid = schema_oid), ''), name::text FROM slipstream.list_dependent_names('pg_class', $1)", storeOIDs)
+	return p.addDependentNames(ctx, "pg_class", storeOIDs)
+}
+
+// addFunctionUsers adds the names of the views, policies and functions that call addedFunctions. Any other user, such as an index, needs a table's state.
+func (p *scopePlanner) addFunctionUsers(ctx context.Context) error {
+	for _, function := range p.addedFunctions {
+		hasOtherUser, err := pgclient.QueryValue[bool](ctx, p.conn, `SELECT EXISTS (SELECT FROM ONLY pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = $1
+			AND classid <> ALL ('{pg_rewrite,pg_policy,pg_proc}'::regclass[]))`, function.storeOID)
+		if hasOtherUser || function.failure != "" {
+			return newNotDeferrableError(function.ObjectKey, "is refused, or used by another object than a view, a policy or a function")
+		} else if err = cmp.Or(err, p.addDependentNames(ctx, "pg_proc", []uint32{function.storeOID})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *scopePlanner) addDependentNames(ctx context.Context, catalogName string, storeOIDs []uint32) error {
+	dependents, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], `SELECT DISTINCT coalesce((SELECT nspname::text FROM pg_namespace WHERE oid = schema_oid), ''), name::text
+		FROM slipstream.list_dependent_names($1::text::regclass, $2)`, catalogName, storeOIDs)
 	p.names = append(p.names, dependents...)
 	return err
 }

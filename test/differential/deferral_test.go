@@ -36,6 +36,7 @@ const deferralSetUpSQL = `
 	CREATE VIEW column_count AS SELECT count(*) FROM pg_attribute WHERE attname = 'added';
 	CREATE FUNCTION count_events() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM sales.event); END';
 	CREATE FUNCTION count_atomically() RETURNS bigint RETURN (SELECT count(*) FROM sales.event);
+	CREATE FUNCTION get_rate() RETURNS int STABLE RETURN 1; CREATE VIEW rate AS SELECT get_rate();
 	CREATE FUNCTION run_query(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'`
 
 // deferredMigrations are transactions.
@@ -45,6 +46,7 @@ var deferredMigrations = []string{
 	"ALTER TABLE renamed RENAME TO new_name; DROP TABLE dropped; TRUNCATE truncated, \"Quoted Name\"",
 	"CREATE SCHEMA role_1 AUTHORIZATION role_1; CREATE TABLE role_1.hidden AS SELECT 2 AS id; CREATE VIEW new_view AS TABLE other",
 	"CREATE TYPE mood AS ENUM ('calm'); CREATE FUNCTION new_function() RETURNS mood RETURN 'calm'::mood; CREATE TABLE created (id serial PRIMARY KEY, mood mood)",
+	"CREATE OR REPLACE FUNCTION get_rate() RETURNS int STABLE RETURN 2",
 	"REVOKE SELECT ON revoked FROM role_1; ALTER TABLE restricted ENABLE ROW LEVEL SECURITY; INSERT INTO created (mood) VALUES ('calm')",
 	"ALTER TABLE sales.event ALTER amount TYPE numeric USING amount / 2.0; ALTER TABLE generated ALTER amount TYPE bigint",
 	// The primary streams these.
@@ -57,7 +59,7 @@ var deferredQueries = []string{
 	"SELECT * FROM sales.event WHERE id < 300", "SELECT added FROM sales.event_1", "TABLE sales.event_3", "TABLE generated",
 	"TABLE renamed", "TABLE new_name", "TABLE dropped", "TABLE truncated", `TABLE "Quoted Name"`, `TABLE U&"\0074runcated"`, "TABLE hidden",
 	"TABLE revoked", "TABLE restricted", "TABLE filtered", "TABLE nested_count", "TABLE new_view", "TABLE created",
-	"SELECT new_function()", "SELECT 'calm'::mood", "SELECT count_events()", "SELECT count_atomically()", "SELECT run_query('SELECT count(*) FROM trunc' || 'ated')",
+	"SELECT new_function()", "TABLE rate", "SELECT 'calm'::mood", "SELECT count_events()", "SELECT count_atomically()", "SELECT run_query('SELECT count(*) FROM trunc' || 'ated')",
 	"TABLE column_count", "SELECT relname FROM pg_class WHERE relname LIKE 'new%e'", "SELECT to_regclass('drop' || 'ped')",
 	"SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'creat%'", "SELECT has_table_privilege('revo' || 'ked', 'SELECT')", "SELECT current_schema",
 }
