@@ -306,8 +306,8 @@ func (p *scopePlanner) addAudit(ctx context.Context, e *description.Entry) error
 		if len(relations) == 0 && !p.isInScope(different.Class, different.OID) && (!isTypePart || !p.isInScope(description.ClassType, different.Parent)) {
 			return newNotDeferrableError(different.Key(), "differs from its audit")
 		}
-		if different.Class != description.ClassRelation && different.Definition["creation"] == nil {
-			continue
+		if len(relations) == 0 || different.Class != description.ClassRelation && different.Definition["creation"] == nil {
+			continue // The queue creates any other object of the scope before it applies the audit.
 		}
 		var row auditedRow
 		if err = description.DecodeJSON(different.Definition.Encode(), &row); err == nil && different.Class == description.ClassRelation {
