@@ -43,8 +43,8 @@ type TableAction struct {
 	Shadow               string
 	// HasCheckedRowTypes is that of the load's TableEffect.
 	HasCheckedRowTypes bool `json:",omitempty"`
-	// PrecedesLoadedRows is set if the rows of the load follow as ordinary changes, which omit generated values.
-	PrecedesLoadedRows bool `json:",omitempty"`
+	// LoadedLayout is set if the rows of the load follow as ordinary changes. Theirs includes any generated columns, and the table is then copied.
+	LoadedLayout *Layout `json:",omitempty"`
 	// LacksRows is set if the commit omits later row changes of the table.
 	LacksRows bool
 	// CatchUpFrom, unless it is zero, is the position of the commit. The table may then catch up from there, where it would otherwise be copied.

@@ -52,17 +52,18 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 			return err
 		}
 	}
-	request, lacksRows := tablestate.CatchUpRequest{From: action.CatchUpFrom}, action.LacksRows || i.lacksIndexEntries
-	if action.IsLoad && action.LacksRows || action.PrecedesLoadedRows {
+	hasOtherLayout := action.LoadedLayout != nil && *action.LoadedLayout != i.table.Layout
+	if !action.LacksRows && !i.lacksIndexEntries && !hasOtherLayout {
+		return nil
+	}
+	request := tablestate.CatchUpRequest{From: action.CatchUpFrom}
+	if action.IsLoad && action.LacksRows {
 		// A load's generated values can be older than their expressions. A catch-up would drop them, and a copy compares them.
 		if projection, err := tablestate.LoadProjection(ctx, store, i.table); err != nil {
 			return err
 		} else if projection != nil {
-			request.From, lacksRows = 0, true
+			request.From = 0
 		}
-	}
-	if !lacksRows {
-		return nil
 	}
 	_, err = tablestate.RequestCopies(ctx, store, request, action.Table)
 	return err

@@ -27,6 +27,7 @@ const deferralSetUpSQL = `
 	CREATE TABLE sales.event_2 PARTITION OF sales.event FOR VALUES FROM (100) TO (100000);
 	INSERT INTO sales.event SELECT id, id, 'old' FROM generate_series(1, 200) id;
 	CREATE TABLE generated (id int PRIMARY KEY, amount int, label text, doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO generated VALUES (1, 1);
+	CREATE TABLE virtual (id int PRIMARY KEY, amount int); INSERT INTO virtual VALUES (1, 1);
 	CREATE TABLE renamed (id int PRIMARY KEY); CREATE TABLE dropped (id int PRIMARY KEY); CREATE TABLE truncated AS SELECT 1 AS id;
 	CREATE TABLE hidden AS SELECT 1 AS id; CREATE TABLE "Quoted Name" AS SELECT 1 AS id;
 	CREATE TABLE revoked AS SELECT 1 AS id; CREATE TABLE restricted AS SELECT 1 AS id;
@@ -49,6 +50,8 @@ var deferredMigrations = []string{
 	"CREATE OR REPLACE FUNCTION get_rate() RETURNS int STABLE RETURN 2",
 	"REVOKE SELECT ON revoked FROM role_1; ALTER TABLE restricted ENABLE ROW LEVEL SECURITY; INSERT INTO created (mood) VALUES ('calm')",
 	"ALTER TABLE sales.event ALTER amount TYPE numeric USING amount / 2.0; ALTER TABLE generated ALTER amount TYPE bigint",
+	`DO $$ BEGIN IF current_setting('server_version_num')::int >= 180000 THEN
+		EXECUTE 'ALTER TABLE virtual ALTER amount TYPE bigint, ADD doubled int GENERATED ALWAYS AS (id * 2) VIRTUAL'; END IF; END $$`,
 	// The primary streams these.
 	"INSERT INTO sales.event SELECT id, id FROM generate_series(1000, 30000) id; UPDATE other SET amount = amount + 1",
 	"SAVEPOINT s; DELETE FROM sales.event; ROLLBACK TO s; INSERT INTO other SELECT id, 0 FROM generate_series(2, 20000) id; DELETE FROM sales.event WHERE id = 1",

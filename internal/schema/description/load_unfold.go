@@ -10,7 +10,7 @@ import (
 
 var loadBeginPrefix, _, _ = bytes.Cut(EncodeLoadBegin(0, nil), []byte(`"oid"`))
 
-var errIrregularLoad = errors.New("a load is not only inserts that its end follows")
+var errIrregularLoad = errors.New("a load is not only inserts of one layout that its end follows")
 
 // loadUnfolder holds back the rows of each load until the schema changes that describe them have passed.
 type loadUnfolder struct {
@@ -45,7 +45,10 @@ func (u *loadUnfolder) addChange(next *change.Change) error {
 		u.releaseEndedLoads()
 	}
 	if load := u.open[next.Table]; next.Op != change.OpSchema && load != nil {
-		if next.Op != change.OpInsert {
+		if load.action.LoadedLayout == nil {
+			load.action.LoadedLayout = new(next.Layout)
+		}
+		if next.Op != change.OpInsert || next.Layout != *load.action.LoadedLayout {
 			return errIrregularLoad
 		}
 		load.rows = next.AppendTo(load.rows)
@@ -71,7 +74,7 @@ func (u *loadUnfolder) addChange(next *change.Change) error {
 		u.unfolded = next.AppendTo(u.unfolded)
 	}
 	described, err := event.Definition.Decode()
-	u.open[id] = &heldLoad{action: change.TableAction{Table: id, ReplacesRows: true, IsLoad: true, PrecedesLoadedRows: true,
+	u.open[id] = &heldLoad{action: change.TableAction{Table: id, ReplacesRows: true, IsLoad: true,
 		HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column LoadColumn) bool { return column.RowTypeDigest != 0 })}}
 	return err
 }
