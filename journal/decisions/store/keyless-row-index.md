@@ -60,6 +60,14 @@ These had no stable hash, so each batch of deletes read all rows that agreed in 
 | Keep one scan's addresses for the whole transaction | 12 bytes for each row in each of 16 workers, and a single update still scans. |
 | **A last index column with a digest of their text, as a hint** | Chosen. A delete that finds too few rows through it falls back to the scan, so no DDL can make it miss a row. |
 
+A replica's CPU time for a table of an integer and a composite, two alternating runs on a busy machine:
+
+| Rows | `UPDATE` before | After | `INSERT` before | After |
+|---|---|---|---|---|
+| 200,000 | 4.3 to 5.0 s | 4.9 to 6.4 s | 1.0 to 1.1 s | 2.1 s |
+| 800,000 | 9.3 to 15.6 s | 4.7 to 6.0 s | 2.8 to 3.5 s | 4.3 to 4.8 s |
+
+So the digest slows such a table's inserts. The times are too noisy to show the growth, which the tests check by counting the rows that are read.
 In PL/pgSQL the digest took 2.6 µs for a pair of integers, and as an inlined SQL function 0.8 µs.
 The digest ignores trailing NULLs, so `ADD ATTRIBUTE` outdates nothing. **Wrong guess:** that a `tsquery` has one image. Its input and receive functions
 order the operands differently, so the hint compares its binary format.
