@@ -26,13 +26,14 @@ func (s *session) needsPrimary() bool {
 	return s.router.hello.HasPrimary && s.hasError && slices.Contains(primaryErrorCodes, s.errorCode) && !s.router.awaitsTableCopy
 }
 
-var errHiddenWrite = pgwire.NewError(pgerrcode.ReadOnlySQLTransaction,
-	"cannot run a statement on a replica whose exception handler could hide a refused write")
-
-// checkHiddenWrite keeps a write from being lost, which on the primary would succeed.
-func (s *session) checkHiddenWrite(found statementEffects) bool {
-	if s.router.hello.HasPrimary && !s.transaction.isExplicit && found&catchesErrors != 0 && found&(namesWrite|computesSQL) != 0 {
-		s.fail(errHiddenWrite)
+// checkPrimaryEffects refuses the statements outside a transaction that would succeed here, but with another result than on the primary.
+func (s *session) checkPrimaryEffects(found statementEffects) bool {
+	switch {
+	case !s.router.hello.HasPrimary || s.transaction.isExplicit:
+	case found&catchesErrors != 0 && found&(namesWrite|computesSQL) != 0:
+		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot run a statement on a replica whose exception handler could hide a refused write"))
+	case mayReadSequence(found):
+		s.fail(pgwire.NewError(pgerrcode.FeatureNotSupported, "only the primary has the exact value of a sequence"))
 	}
 	return !s.hasError
 }

@@ -16,6 +16,9 @@ import (
 func (s *session) routeRequest() error {
 	for s.routing.CanMoveToPrimary() {
 		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
+		if found.Target == statement.TargetPrimary && s.canPrepareOnReplica() {
+			found = statement.Routing{}
+		}
 		if found.BeginsTransaction && found.Target != statement.TargetPrimary { // It could not move at its first such type.
 			s.routing.NoteUserTypes()
 		}
@@ -33,6 +36,19 @@ func (s *session) routeRequest() error {
 		s.discardConnection()
 	}
 	return nil
+}
+
+// canPrepareOnReplica reports whether the span only prepares a new statement, and would have to wait for a connection to the primary.
+// A client that prepares synchronously, such as pgbench, meanwhile does not finish the transactions that hold those.
+func (s *session) canPrepareOnReplica() bool {
+	messages, p := s.span.messages, s.primary
+	if p.held != nil || messages[0] != 'P' || len(messages) != pgwire.GetMessageSize(messages)+pgwire.HeaderSize ||
+		messages[len(messages)-pgwire.HeaderSize] != 'S' {
+		return false
+	}
+	fields := pgwire.FieldReader{Rest: messages[pgwire.HeaderSize:]}
+	return !p.statements.hasStatement(string(fields.ReadName())) && s.state.settings != p.refusedSettings &&
+		!s.server.primary.route.connections.hasCapacity()
 }
 
 // classifyRequests reads the SQL in messages, and that of the prepared statements which they use.

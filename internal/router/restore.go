@@ -162,7 +162,7 @@ func (s *session) runHiddenRequest(messages []byte, hasAttach bool) (*replicaErr
 		switch {
 		case e.lastError != nil && s.isCanceled.Load():
 			return nil, &fault{kind: routing.FaultLost, cause: e.lastError}
-		case e.report.Failure != routerlink.FailureNone:
+		case e.report.Failure != routerlink.FailureNone && !e.report.NeedsPrimary:
 			return nil, &fault{kind: routing.FaultBehind, cause: e.lastError}
 		case e.report.IsPinned:
 			return nil, &fault{kind: routing.FaultLost, cause: errors.New("the replica could not report the restored state")}

@@ -99,6 +99,7 @@
 ## Router
 
 - [One endpoint that hides failing replicas](router/routing-and-failover.md)
+- [Writes through a router](router/writes.md)
 
 ## Seeding
 

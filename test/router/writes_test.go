@@ -2,12 +2,17 @@ package router
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -43,7 +48,11 @@ const onReplica = "SELECT pg_is_in_recovery()"
 
 func TestWrites(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, clustertest.Options{RoutesWrites: true, Fixture: writeFixture}, "--primary-pool-size", "3")
+	f := startFleet(t, clustertest.Options{RoutesWrites: true, Fixture: writeFixture, ConfigureNode: func(config *cluster.NodeConfig) {
+		if config.Role == cluster.RoleRouter {
+			config.PrimaryDSN = strings.Replace(config.PrimaryDSN, "sslmode=disable", "sslmode=prefer", 1)
+		}
+	}}, "--primary-pool-size", "3")
 	f.runInOrder(t,
 		namedTest{"destinations", testDestinations},
 		namedTest{"own writes", testOwnWrites},
@@ -57,6 +66,7 @@ func TestWrites(t *testing.T) {
 		namedTest{"generated sessions", testRouterAnswersLikeThePrimary},
 		namedTest{"cancel and loss", testCancelAndLossOnPrimary},
 		namedTest{"logins", testPrimaryLogins},
+		namedTest{"TLS and MD5", testTLSAndMD5OnPrimary},
 	)
 }
 
@@ -81,6 +91,7 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect(onReplica+", pg_try_advisory_xact_lock(1), xmin IS NOT NULL FROM counter", "f t t I")
 	c.expect(onReplica+" FROM counter FOR SHARE", "f I")
 	c.expect(onReplica+", string_agg(name, ',' ORDER BY id) FROM event", "t function,quiet I")
+	c.expect(onReplica+", last_value FROM event_id_seq", "f 2 I")
 	c.expect("INSERT INTO event VALUES (1)", "!23505 I")
 	c.expect("SELECT FROM missing", "!42P01 I")
 	c.expect("CREATE TABLE created AS SELECT 5 AS value", "I")
@@ -302,6 +313,16 @@ func testWritePipelines(t *testing.T, f *fleet) {
 func testSharedPrimaryConnections(t *testing.T, f *fleet) {
 	const clientCount, roundCount = 8, 25
 	f.ExecPrimary(t, "UPDATE counter SET value = 0")
+	holders, late := []*client{f.connect(t), f.connect(t), f.connect(t)}, f.connect(t)
+	for _, holder := range holders {
+		holder.expect("BEGIN", "T")
+	}
+	late.prepare("write", "UPDATE counter SET value = 0 RETURNING value")
+	for _, holder := range holders {
+		holder.expect("COMMIT", "I")
+	}
+	late.expectExecution("write", "0 I")
+
 	var clients sync.WaitGroup
 	for index := range clientCount {
 		c := f.connect(t)
@@ -369,6 +390,31 @@ func testPrimaryLogins(t *testing.T, f *fleet) {
 			t.Errorf("the superuser's setting is %q", role)
 		}
 	}
+	_, err = superuser.Exec(t.Context(), "RESET session_replication_role; SET SESSION AUTHORIZATION auditor")
+	testsupport.RequireNoError(t, err)
+	if role := pgtest.QueryValue[string](t, superuser, "SELECT session_user FROM counter"); role != "auditor" {
+		t.Errorf("the superuser's session authorization is %q", role)
+	}
 	f.ExecPrimary(t, "ALTER ROLE app PASSWORD 'changed'")
 	c.expect("DELETE FROM event", "!28P01 closed")
+}
+
+func testTLSAndMD5OnPrimary(t *testing.T, f *fleet) {
+	directory, err := os.Stat(f.Primary.DataDirectory())
+	testsupport.RequireNoError(t, err)
+	certificate, key := testsupport.NewCertificate(t)
+	for name, content := range map[string]string{"server.crt": certificate, "server.key": key,
+		"pg_hba.conf": "local all,replication all trust\nhost all,replication all all md5\n"} {
+		path := filepath.Join(f.Primary.DataDirectory(), name)
+		testsupport.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		testsupport.RequireNoError(t, os.Chown(path, int(directory.Sys().(*syscall.Stat_t).Uid), -1))
+	}
+	f.ExecPrimary(t, "SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'secret'")
+	f.ExecPrimary(t, "ALTER SYSTEM SET ssl = on")
+	f.ExecPrimary(t, "SELECT pg_reload_conf()")
+	pgtest.WaitUntil(t, "the replica has the new host rules", func() bool {
+		conn, err := pgconn.Connect(t.Context(), f.getDSN("user=legacy"))
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+	f.connect(t, "user=legacy").expect(onReplica+", session_user, ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()", "f legacy t I")
 }
