@@ -50,8 +50,8 @@ func testStatementNoticesReplacedType(t *testing.T, f *fleet) {
 	c.expectExecution("read", "!26000 I")
 }
 
-// testLocalTypesEndSession occupies the primary's next OIDs on replica 1, so that a new type keeps the store's own there.
-func testLocalTypesEndSession(t *testing.T, f *fleet) {
+// createLocalType occupies the primary's next OIDs on replica 1, so that the type color keeps the store's own there.
+func (f *fleet) createLocalType(t *testing.T) (drop func()) {
 	var nextOID uint32
 	testsupport.RequireNoError(t, f.ConnectPrimary(t).QueryRow(t.Context(), "SELECT pg_nextoid('pg_type', 'oid', 'pg_type_oid_index')").Scan(&nextOID))
 	pgtest.Exec(t, f.ConnectStore(t, 1), fmt.Sprintf(`DO $$ BEGIN FOR free_oid IN %d .. %[1]d + 50 LOOP
@@ -64,7 +64,26 @@ func testLocalTypesEndSession(t *testing.T, f *fleet) {
 		pgtest.WaitUntil(t, "replica 1 reports "+expected, func() bool { return f.GetReplicaStatus(t, 1).LocalTypesReason == expected })
 	}
 	waitForReason("type public.color could not get it")
+	return func() {
+		f.ExecPrimary(t, "DROP TYPE color")
+		waitForReason("")
+	}
+}
 
+func testWriterAvoidsLocalTypes(t *testing.T, f *fleet) {
+	dropType := f.createLocalType(t)
+	f.useOnly(t, 1)
+	c := f.connect(t)
+	c.expect(onReplica, "t I")
+	c.expect(onReplica+", 'red'::color", "f red I")
+	f.connect(t).expect("BEGIN READ ONLY; "+onReplica+"; COMMIT", "f I")
+	f.addRoute(t, 0)
+	c.expect(onReplica+", 'red'::color, inet_server_port()", "t red "+f.getPort(0)+" I")
+	dropType()
+}
+
+func testLocalTypesEndSession(t *testing.T, f *fleet) {
+	dropType := f.createLocalType(t)
 	const readTypeSQL = "SELECT typname FROM pg_type WHERE typname = 'color'"
 	caching, other := f.connect(t), f.connect(t)
 	caching.expect(readTypeSQL, "color I")
@@ -82,7 +101,5 @@ func testLocalTypesEndSession(t *testing.T, f *fleet) {
 	other.expect("SET slipstream.max_staleness = 0; SET slipstream.wait_timeout = '1ms'", "I")
 	other.expect("SELECT 'red'::color", "!72000 I")
 	f.relayLinks[1].heal()
-
-	f.ExecPrimary(t, "DROP TYPE color")
-	waitForReason("")
+	dropType()
 }

@@ -65,6 +65,7 @@ func TestWrites(t *testing.T) {
 		namedTest{"shared connections", testSharedPrimaryConnections},
 		namedTest{"generated sessions", testRouterAnswersLikeThePrimary},
 		namedTest{"cancel and loss", testCancelAndLossOnPrimary},
+		namedTest{"OIDs of types", testWriterAvoidsLocalTypes},
 		namedTest{"logins", testPrimaryLogins},
 		namedTest{"TLS and MD5", testTLSAndMD5OnPrimary},
 	)
@@ -96,6 +97,13 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect("SELECT FROM missing", "!42P01 I")
 	c.expect("CREATE TABLE created AS SELECT 5 AS value", "I")
 	c.expect("DROP TABLE created; "+onReplica, "f I")
+	c.expect(onReplica, "t I")
+
+	// The router has not read this function's source yet.
+	f.ExecPrimary(t, `CREATE FUNCTION try_update() RETURNS int LANGUAGE plpgsql AS
+		'BEGIN UPDATE counter SET value = 0; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END'`)
+	f.WaitUntilCaughtUp(t)
+	f.connect(t).expect("SELECT try_update()", "1 I")
 
 	// A function whose source shows a write needs no replica.
 	f.routerLinks[0].refuse()

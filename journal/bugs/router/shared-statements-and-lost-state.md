@@ -27,6 +27,7 @@ It continues without a seed, rightly, and reaches the lost positions again. Trea
 at ordinary failovers. A commit's identity in each position needs a log that still has it. But a restore always starts the server, so the lineage now has its start time,
 and a relay ends its subscriptions when that changes. A replica accepts only a position with its own start time. The router advances a session's
 if one store had its position before the restart and was fresh after it, without a seed. Relays of earlier releases send none, which leaves the rule for seeds.
+The start time was at first only in memory, so a replica that restarted without a relay accepted every session. It is now on disk before any commit under it.
 
 ## Open: cached OIDs of types
 
