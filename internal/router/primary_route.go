@@ -148,7 +148,7 @@ func (s *session) addWrites(attach *routerlink.Attach) {
 	p, config := s.primary, &s.server.config
 	if p.needsAttach = false; config.SharesRoleWrites {
 		p.awaitedWrite, p.awaitedWriteAt = p.roleWrites.GetLatest()
-	} else if s.routing.HasStatedStaleness() || s.server.fleet.view.Load().isInOutage {
+	} else if s.routing.HasStatedStaleness() || s.outageStaleness > 0 {
 		p.awaitedWriteAt = time.Time{}
 	}
 	if !p.awaitedWriteAt.IsZero() {
