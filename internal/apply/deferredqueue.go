@@ -21,6 +21,8 @@ const (
 	maxDeferredStepBytes = 8 << 20
 	// maxAwaitedDeferredBytes is the size of such commits that the leader waits for, to end a deferral.
 	maxAwaitedDeferredBytes = 256 << 10
+	// deferredPollPeriods is the monitor's interval for a step while no session waits for a lock. A step can last seconds, and a poll takes 0.7 ms.
+	deferredPollPeriods = 4
 )
 
 // deferredCommit is an element of the deferred queue.
@@ -212,6 +214,8 @@ func (e *Engine) recoverDeferredQueue(ctx context.Context, session Session, save
 type deferredLockWait struct {
 	stepCount    uint64
 	blockPeriods blockPeriodCounts
+	// idlePeriods is the number of periods until the next poll.
+	idlePeriods int
 }
 
 // resolveDeferredLockWaits is resolveLockWaits for the session of the deferred queue. It runs once in each period of the monitor.
@@ -226,12 +230,14 @@ func (e *Engine) resolveDeferredLockWaits(ctx context.Context, observed *deferre
 	}
 	e.terminatedDeferredBlocker = observed.blockPeriods.terminated
 	e.mutex.Unlock()
-	if !isWaiting {
+	if observed.idlePeriods--; !isWaiting || observed.idlePeriods > 0 {
 		return nil
 	}
 	lockWaits, err := e.config.Store.ListLockWaits(ctx)
 	if err != nil {
 		return err
+	} else if len(lockWaits) == 0 {
+		observed.idlePeriods = deferredPollPeriods
 	}
 	foreign, isDeadlocked := e.yieldToDeferredQueue(session.ID(), sequence, epoch, lockWaits)
 	if isDeadlocked {

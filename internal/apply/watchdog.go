@@ -31,6 +31,9 @@ func (e *Engine) limitAwaitedRowWork() {
 		return
 	}
 	sessions := slices.Clone(e.leaderWait.sessions)
+	if e.leaderWait.isForDeferredQueue {
+		sessions = append(sessions, e.deferredSession)
+	}
 	for task := range e.tasks {
 		if task.Stream == e.leaderWait.stream {
 			sessions = append(sessions, task.session)

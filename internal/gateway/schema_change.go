@@ -91,6 +91,9 @@ type nameUsage struct {
 // noteQueryWords records a query before it is queued in the current block.
 func (s *session) noteQueryWords(query *statement.Statement) {
 	if s.evaluatesNothing(query) {
+		if query.Command == statement.CommandPrepare {
+			s.waitForDeferredDefinitions(query)
+		}
 		return
 	}
 	current := s.block.Load()

@@ -63,6 +63,7 @@ var deferredQueries = []string{
 	"TABLE renamed", "TABLE new_name", "TABLE dropped", "TABLE truncated", `TABLE "Quoted Name"`, `TABLE U&"\0074runcated"`, "TABLE hidden",
 	"TABLE revoked", "TABLE restricted", "TABLE filtered", "TABLE nested_count", "TABLE new_view", "TABLE created",
 	"SELECT new_function()", "TABLE rate", "SELECT 'calm'::mood", "SELECT count_events()", "SELECT count_atomically()", "SELECT run_query('SELECT count(*) FROM trunc' || 'ated')",
+	"COPY dropped TO STDOUT", "DO 'BEGIN PERFORM FROM dropped; END'", "DECLARE held CURSOR WITH HOLD FOR TABLE dropped", "PREPARE analyzed AS TABLE dropped",
 	"TABLE column_count", "SELECT relname FROM pg_class WHERE relname LIKE 'new%e'", "SELECT to_regclass('drop' || 'ped')",
 	"SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'creat%'", "SELECT has_table_privilege('revo' || 'ked', 'SELECT')", "SELECT current_schema",
 }
