@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"slipstream/internal/datadir"
 )
@@ -18,6 +19,9 @@ const (
 	manifestName   = "manifest"
 	checkpointName = "checkpoint"
 	segmentSuffix  = ".segment"
+	// reserveName has the space for the next manifest, without which a log could release nothing on a full disk.
+	reserveName  = "manifest.reserve"
+	reserveBytes = 256 << 10
 
 	maxMetadataBytes = 256 << 20
 	// checkpointBytes is the padded size of the checkpoint: one sector, overwritten in place.
@@ -84,7 +88,36 @@ func readManifest(directory string) (manifest, error) {
 
 func writeManifest(directory string, start Point, streams []*streamSpan) error {
 	content := encodeMetadata(manifest{Version: FormatVersion, Start: start, Streams: streams})
-	return datadir.WriteFile(filepath.Join(directory, manifestName), content)
+	err := datadir.WriteFile(filepath.Join(directory, manifestName), content)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && writeManifestToReserve(directory, content) == nil {
+		return nil
+	}
+	return err
+}
+
+// writeManifestToReserve frees no block before its write, because another process could take it.
+func writeManifestToReserve(directory string, content []byte) error {
+	file, err := os.OpenFile(filepath.Join(directory, reserveName), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(directory, manifestName)); err != nil {
+		return err
+	}
+	return datadir.SyncDirectory(directory)
+}
+
+// createReserve keeps a reserve that has its full size.
+func createReserve(directory string) error {
+	path := filepath.Join(directory, reserveName)
+	if info, err := os.Stat(path); err == nil && info.Size() == reserveBytes {
+		return nil
+	}
+	return datadir.WriteFile(path, bytes.Repeat([]byte{'\n'}, reserveBytes))
 }
 
 // ReadCheckpoint returns a point through which the log in directory was once durable. After

@@ -50,6 +50,7 @@ func (w *writer) summarizeHeldSegment() error {
 	}
 	base, end := segments[index].Offset, segments[index+1]
 	l.mutex.Unlock()
+	_ = createReserve(l.directory) // The next segment tries again. A lack of space must not stop a log that can still be written.
 	path := getSummaryPath(l.directory, base)
 	if _, err := os.Stat(path); err != nil { // An earlier incarnation may have written it.
 		l.mutex.Lock()
