@@ -288,11 +288,24 @@ func (s *Server) Initialize(ctx context.Context) error {
 		return markInterruption(fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
 	}
 	if s.config.FirstOID != 0 {
-		if output, err := s.RunProgram(ctx, "pg_resetwal", "--next-oid", fmt.Sprint(s.config.FirstOID), ChildDirectory+"/"+name); err != nil {
-			return markInterruption(fmt.Errorf("pg_resetwal in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
+		if err := s.resetOIDCounter(ctx, name); err != nil {
+			return err
 		}
 	}
 	return os.Rename(staging, s.DataDirectory())
+}
+
+// ResetOIDCounter moves the OID counter to Config.FirstOID. It fails unless the server has shut down cleanly.
+// An interruption would damage the data directory, so ctx does not end it.
+func (s *Server) ResetOIDCounter(ctx context.Context) error {
+	return s.resetOIDCounter(context.WithoutCancel(ctx), "data")
+}
+
+func (s *Server) resetOIDCounter(ctx context.Context, directoryName string) error {
+	if output, err := s.RunProgram(ctx, "pg_resetwal", "--next-oid", fmt.Sprint(s.config.FirstOID), ChildDirectory+"/"+directoryName); err != nil {
+		return markInterruption(fmt.Errorf("pg_resetwal in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
+	}
+	return nil
 }
 
 // Sync flushes the whole data directory to disk.

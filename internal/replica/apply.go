@@ -201,6 +201,9 @@ func (s *supervisor) setUpStore(ctx context.Context, database string, start comm
 	} else if err != nil {
 		return err
 	}
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.planRenumbering(ctx, conn) }); err != nil {
+		return err
+	}
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 
 	"slipstream/internal/admin"
@@ -39,8 +40,12 @@ func (s *supervisor) seedInTurn(ctx context.Context) error {
 	defer renewal.Wait()
 	renewalCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	renewal.Go(func() { s.newRelayConfig().KeepSeedTurn(renewalCtx) })
-	return s.seedStore(ctx)
+	if !s.hasSeedFailed { // It may never succeed, and then the other replicas would wait forever.
+		renewal.Go(func() { s.newRelayConfig().KeepSeedTurn(renewalCtx) })
+	}
+	err := s.seedStore(ctx)
+	s.hasSeedFailed = err != nil
+	return err
 }
 
 func (s *supervisor) waitForSeedTurn(ctx context.Context) error {
@@ -57,9 +62,18 @@ func (s *supervisor) waitForSeedTurn(ctx context.Context) error {
 			return nil
 		}
 	}
-	s.newRelayConfig().WaitForSeedTurn(ctx, sync.OnceFunc(func() {
+	announceWait := sync.OnceFunc(func() {
 		s.logger.Info("serving the last snapshot while other replicas seed")
 		s.setPhase(admin.ReplicaStale, fmt.Sprintf("it waits for its turn to seed: %v", s.seedCause))
-	}))
+	})
+	config := s.newRelayConfig()
+	config.Logger, config.Retainer = slog.New(slog.DiscardHandler), nil
+	config.WaitForSeedTurn(ctx, func() {
+		announceWait()
+		// An outage of the primary fails the other seeds, which give up their turns. This one could not begin either.
+		if hold, err := relay.Hold(ctx, config); err == nil {
+			hold.Close()
+		}
+	})
 	return nil
 }

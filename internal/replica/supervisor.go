@@ -53,6 +53,10 @@ type supervisor struct {
 	seedCause error
 	// awaitsSeedTurn is set while the store's last snapshot is still served although seedCause is set.
 	awaitsSeedTurn bool
+	// hasSeedFailed is set once an attempt to seed for seedCause has failed.
+	hasSeedFailed bool
+	// hasPlannedRenumbering is set once planRenumbering has returned a renumberingError.
+	hasPlannedRenumbering bool
 	// hadNoPeer is set while a logical seed runs only because there was no replica to clone.
 	hadNoPeer bool
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
@@ -138,6 +142,10 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 		}
 	}
 	err = s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, string(state.Database), state.DescriptionEnd) })
+	if planned, isPlanned := errors.AsType[renumberingError](err); isPlanned {
+		s.renumberTypes(ctx, string(state.Database), planned.renumbering)
+		return s.runOnce(ctx)
+	}
 	return s.followDatabaseRename(ctx, state, err)
 }
 
@@ -191,7 +199,7 @@ func (s *supervisor) keepStore(err error) {
 // requireSeed withdraws the store from a later process, and from this one unless its last snapshot is still right.
 func (s *supervisor) requireSeed(cause error) {
 	s.logger.Warn("the replica has to seed", "reason", cause)
-	s.seedCause, s.awaitsSeedTurn = cause, s.isSnapshotIntact(cause)
+	s.seedCause, s.awaitsSeedTurn, s.hasSeedFailed = cause, s.isSnapshotIntact(cause), false
 	if !s.awaitsSeedTurn {
 		s.withdraw(admin.ReplicaSeeding, cause.Error())
 	}

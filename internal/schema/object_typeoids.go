@@ -15,6 +15,7 @@ import (
 // physical standby. PostgreSQL lets no statement choose them, so migration/sql/store_type_oids.sql renumbers each new type.
 //
 //  1. A type is renumbered in the transaction that has created it, before any value or parsed expression can contain its OID.
+//     upgrade_renumbering.go handles the stores of earlier releases.
 //  2. The store's own OIDs start at FirstStoreOID, so the primary's are almost always free.
 //  3. Every replicated type has the primary's OIDs unless DescribeLocalTypes says otherwise. No failure to assign them refuses an object.
 

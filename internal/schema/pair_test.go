@@ -44,6 +44,8 @@ type pair struct {
 	pollSQL string
 	// hasOlderSlot makes the log omit the staging publications.
 	hasOlderSlot bool
+	// hasEarlierStore makes seed create a store whose types keep their own OIDs.
+	hasEarlierStore bool
 	// observeStore, unless it is nil, is called at the start and at the end of each replayed transaction.
 	observeStore func()
 }
@@ -108,7 +110,7 @@ func (p *pair) seed(source *pgx.Conn) {
 	t.Helper()
 	installation, err := postgres.Find(os.Getenv(storeBinVariable))
 	p.must(err)
-	server, err := postgres.Open(postgres.Config{Installation: installation, Directory: t.TempDir(), Superuser: "slipstream_store", FirstOID: FirstStoreOID,
+	server, err := postgres.Open(postgres.Config{Installation: installation, Directory: t.TempDir(), Superuser: "slipstream_store", FirstOID: choose[uint32](p.hasEarlierStore, 0, FirstStoreOID),
 		Settings: map[string]string{"shared_buffers": "16MB", "fsync": "off"}})
 	p.must(err)
 	t.Cleanup(func() {

@@ -50,12 +50,12 @@ FROM pg_catalog.pg_type t WHERE oid = ANY ($1::oid[] || ARRAY(SELECT reltype FRO
 UNION ALL SELECT 'extension', extension_oid, convert_to(/* member types */::text, getdatabaseencoding())
 FROM (SELECT oid FROM pg_catalog.pg_extension WHERE oid = ANY ($1)) e(extension_oid)`)
 
-// read returns no rows after a failure.
-func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOIDsRow) {
+// read logs a failure, and then returns no rows.
+func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOIDsRow, isRead bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if time.Now().Before(t.retryAt) {
-		return nil
+		return nil, false
 	}
 	timedCtx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
 	defer cancel()
@@ -68,7 +68,7 @@ func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOID
 		t.retryAt = time.Now().Add(typeOIDsRetryDelay)
 		t.logger.Warn("the types that an earlier release has described keep this replica's own OIDs, because the primary could not be read", "error", err)
 	}
-	return rows
+	return rows, err == nil
 }
 
 // completeTypeOIDs adds the OIDs to the descriptions of the types that are about to be created.
@@ -87,7 +87,8 @@ func (r *reconciler) completeTypeOIDs(ctx context.Context) error {
 	if canAssign, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.can_assign_type_oids()"); !canAssign {
 		return err
 	}
-	for _, row := range r.options.TypeOIDReader.read(ctx, oids) {
+	rows, _ := r.options.TypeOIDReader.read(ctx, oids)
+	for _, row := range rows {
 		if o := incomplete[description.ObjectKey{Class: row.Class, OID: row.OID}]; o != nil {
 			o.fields[choose(o.hasType(), typeOIDsField, memberTypesField)], o.dirty = row.Encoded, true
 		}

@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,4 +67,19 @@ func TestReplicasTakeTurnsToSeedOnlyWithARightSnapshot(t *testing.T) {
 		pgtest.Exec(t, primary, "SELECT pg_advisory_unlock_all()")
 		c.CompareTables(t)
 	}
+}
+
+func TestFailingSeedGivesUpItsTurn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: 2, Fixture: "CREATE TYPE mood AS ENUM ('sad');" + itemFixture})
+	broken, healthy := c.Replicas[0], c.Replicas[1]
+	testsupport.RequireNoError(t, broken.Stop())
+	testsupport.RequireNoError(t, os.RemoveAll(broken.DataDirectory))
+	broken.PrimaryDSN = strings.Replace(broken.PrimaryDSN, "?", "_missing?", 1)
+	testsupport.RequireNoError(t, healthy.Stop())
+	c.ExecPrimary(t, "UPDATE pg_enum SET enumlabel = 'blue'; INSERT INTO item DEFAULT VALUES")
+	testsupport.RequireNoError(t, broken.Start())
+	pgtest.WaitUntil(t, "the seed has failed twice", func() bool { return c.GetReplicaStatus(t, 0).SeedCount > 2 })
+	testsupport.RequireNoError(t, healthy.Start())
+	pgtest.WaitUntil(t, "the other replica seeds", func() bool { return c.GetReplicaStatus(t, 1).SeedCount > 0 })
 }

@@ -72,6 +72,9 @@ func TestRegressionScripts(t *testing.T) {
 		c.ExecPrimary(t, "SELECT FROM slipstream.capture_state FOR UPDATE; SELECT slipstream.audit_catalogs()")
 		compareRelations(t, c, outcomes)
 		status := c.GetReplicaStatus(t, 0)
+		if status.LocalTypesReason != "" {
+			t.Errorf("a type lacks the primary's OID: %s", status.LocalTypesReason)
+		}
 		t.Logf("group %d (%d scripts from %s): %d undescribed commits, %d seeds; %s",
 			*regressFirst+index, len(scripts), scripts[0], c.GetRelayStatus(t, 0).UndescribedCommits, status.SeedCount, status.SeedReason)
 		// alter_table moves a table into pg_catalog, out of it, and back.

@@ -24,6 +24,7 @@ const (
 	CauseReplicableAtStart Cause = "replicable_at_start"
 	CauseExtensionScript   Cause = "extension_script"
 	CauseResync            Cause = "resync"
+	CauseRenumberedTypes   Cause = "renumbered_types"
 	// CauseLaterSnapshot needs no copy: seed.JoinTables ends or replaces it.
 	CauseLaterSnapshot Cause = "later_snapshot"
 )
@@ -103,6 +104,7 @@ var causes = map[Cause]causeTraits{
 	CauseChangedDuringSeed: {text: "it was truncated or altered during the seed"},
 	CauseReplicableAtStart: {text: "it has become replicable at this replica's start"},
 	CauseExtensionScript:   {text: "an extension's script wrote it"},
+	CauseRenumberedTypes:   {text: "its values contained the OIDs that an earlier release gave their types"},
 	CauseLaterSnapshot:     {text: "the seed has copied it from a later snapshot", completion: byCopyOnly},
 	CauseResync:            {text: "an operator ran slipstream resync", needsPrimary: true},
 

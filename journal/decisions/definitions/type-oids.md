@@ -25,7 +25,7 @@ A type that cannot get its OID keeps the store's own, and nothing is refused. Th
 
 | Case | Decision |
 |---|---|
-| A store of an earlier release | It keeps all its OIDs, also for new types. Its relations and private types fill the primary's range, and its rows contain the old OIDs. Repairing it would drop and copy everything that uses a type, which is a seed. |
+| A store of an earlier release | It is [renumbered in place](renumbering-earlier-stores.md). If that fails, it keeps all its OIDs, also for new types. |
 | A peer or a relay of bbbd2b3 describes no OIDs | The replica reads them on the primary, where they never change. Replicas are upgraded before relays, so this also happens during apply. Rejecting such peers was the alternative, and would not have covered the relays. |
 | The OID is in use | No eviction: the occupant can be a shadow table that other sessions are writing. |
 
@@ -56,5 +56,5 @@ store's own range, it passed without those two comparisons.
 ## Open
 
 - A replica polls its state, so routers learn of a type that has missed its OID only after about a second.
-- On a store of an earlier release, a driver that shares its types among connections still gets that store's OIDs.
+- On a store of an earlier release that cannot be renumbered, a driver that shares its types among connections still gets that store's OIDs.
 - Not tested: the type cache keeps a range's collation and comparison function. If one session creates those, uses the range, rolls back and creates all again, that entry is outdated.

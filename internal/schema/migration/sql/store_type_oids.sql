@@ -1,8 +1,8 @@
 -- Gives types the OIDs that they have on the primary. object_typeoids.go has the invariants.
 
--- Whether the store's counter has started at FirstStoreOID. The objects of a store of an earlier release occupy the primary's range.
+-- Whether the store's own types start at FirstStoreOID. Those of an earlier release occupy the primary's range until upgrade_renumbering.go moves them.
 CREATE OR REPLACE FUNCTION slipstream.can_assign_type_oids() RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT 'slipstream.object'::pg_catalog.regclass::pg_catalog.oid >= 1073741824
+    SELECT pg_catalog.to_regtype('slipstream.object')::pg_catalog.oid >= 1073741824
 $$;
 
 -- Why a replicated type has another OID than on the primary, or NULL if none has.

@@ -1,0 +1,38 @@
+package schema
+
+import (
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+func TestStartRenumbersTheTypesOfAnEarlierStore(t *testing.T) {
+	t.Parallel()
+	const valuesSQL = "SELECT string_agg(array_send(moods)::text, ' ' ORDER BY id) FROM tagged"
+	c := clustertest.Start(t, clustertest.Options{})
+	// With this type below FirstStoreOID, the store assigns no OIDs, like one of release bbbd2b3.
+	pgtest.Exec(t, c.ConnectStore(t, 0), "SELECT slipstream.renumber_type(t, ARRAY[oid, typarray], '{90000,90001}') FROM pg_type t WHERE oid = 'slipstream.object'::regtype")
+	c.ExecPrimary(t, `CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE tagged (id int PRIMARY KEY, moods mood[]); INSERT INTO tagged VALUES (1, '{sad}');
+		CREATE TABLE plain (mood mood PRIMARY KEY); INSERT INTO plain VALUES ('sad')`)
+	c.CompareTables(t)
+	if pgtest.QueryValue[string](t, c.ConnectStore(t, 0), valuesSQL) == pgtest.QueryValue[string](t, c.ConnectPrimary(t), valuesSQL) {
+		t.Fatal("the store has the primary's OIDs before its restart")
+	}
+
+	testsupport.RequireNoError(t, c.Replicas[0].Stop())
+	c.ExecPrimary(t, "INSERT INTO tagged VALUES (2, '{glad}'); INSERT INTO plain VALUES ('glad')")
+	testsupport.RequireNoError(t, c.Replicas[0].Start())
+	c.AwaitReady(t)
+	c.CompareTables(t)
+	if actual, expected := pgtest.QueryValue[string](t, c.ConnectReplicaWithLongWait(t, 0), valuesSQL), pgtest.QueryValue[string](t, c.ConnectPrimary(t), valuesSQL); actual != expected {
+		t.Errorf("the replica sends the arrays %s, expected %s", actual, expected)
+	}
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 0 || status.LocalTypesReason != "" {
+		t.Errorf("%d seeds and local_types_reason %q, expected none", status.SeedCount, status.LocalTypesReason)
+	}
+	if autovacuum := pgtest.QueryValue[string](t, c.ConnectStore(t, 0), "SHOW autovacuum"); autovacuum != "on" {
+		t.Errorf("autovacuum is %s, expected on", autovacuum)
+	}
+}
