@@ -360,6 +360,7 @@
 - [A running relay's slot was dropped or taken](relay/slot-ownership.md)
 - [A relay acknowledged synchronous commits](relay/synchronous-acknowledgment.md)
 - [An INSERT that awaited a synchronous standby made replicas stale](relay/visible-change-before-waiting-commit.md)
+- [A hold and a turn to seed that never ended](relay/waits-that-need-another-node.md)
 
 ## Router
 

@@ -57,6 +57,7 @@
 - [Indexes on user-defined functions, and planner statistics](definitions/function-indexes.md)
 - [Materialized views](definitions/materialized-views.md)
 - [Index entries that fit only on the primary](definitions/oversized-index-entries.md)
+- [The types of an earlier release's store are renumbered in place](definitions/renumbering-earlier-stores.md)
 - [Casts, and objects whose absence changes a query](definitions/schema-casts.md)
 - [Representing the schema on the store](definitions/schema-on-the-store.md)
 - [Objects in `pg_catalog`, and edited built-in objects](definitions/schema-system-objects.md)
