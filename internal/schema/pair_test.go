@@ -288,7 +288,20 @@ func (p *pair) replayInsert(relation *pglogrepl.RelationMessage, tuple *pglogrep
 		if uint32(table.ID) != relation.RelationID || table.State != tablestate.Ready {
 			continue
 		}
-		if expected := change.HashLayout(names, typeOIDs); table.Layout != expected {
+		projection, err := tablestate.LoadProjection(p.t.Context(), p.store, table)
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		expected := change.HashLayout(names, typeOIDs)
+		if projection != nil && projection.From == expected { // The store computes the generated values.
+			expected = projection.To
+			for index, isGenerated := range slices.Backward(projection.IsGenerated) {
+				if isGenerated {
+					values = slices.Delete(values, index, index+1)
+				}
+			}
+		}
+		if table.Layout != expected {
 			p.t.Fatalf("table %s has layout %x of %q; the change has %x of %q", table.Name, table.Layout, table.Columns, expected, names)
 		}
 		pgtest.Exec(p.t, p.store, fmt.Sprintf("INSERT INTO %s %s OVERRIDING SYSTEM VALUE VALUES (%s)", formatTableName(table), formatColumnList(table), strings.Join(values, ", ")))
