@@ -140,9 +140,12 @@ func runRandomRestarts(t *testing.T, random *rand.Rand) {
 				s.primary.addSchemaChange(large, createObject, 1)
 			case choice == 4:
 				large.addUpdate(strconv.Itoa(random.IntN(nextKey+1)), s.primary.newRow())
+			case choice == 5:
+				s.primary.addSchemaChange(large, redefineTable, 2)
 			default:
 				end := nextKey + 1 + random.IntN(8)
 				s.writeRows(large.addUpdate, nextKey, end)
+				s.writeRows(large.addInsert, keysPerTable+nextKey, keysPerTable+end)
 				nextKey = end
 			}
 			s.primary.emitChunk(large)
@@ -182,5 +185,40 @@ func TestManifestEndsWithItsTables(t *testing.T) {
 		s.restartProcess(0, func() { delete(s.store.committed, formatReasonKey(2)) }, slices.Clone)
 		s.primary.commit(large)
 		s.deliverAndExpectPublished(time.Second)
+	})
+}
+
+// TestBacklogOmitsInheritedRows has another relay's chunk with both the end of a prefix, and rows that a conflict postpones.
+func TestBacklogOmitsInheritedRows(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var s *restartingScenario
+		var backlogCount int
+		s = newRestartingScenario(t, Config{SegmentChanges: 10, WorkersPerTransaction: 1, OnBacklog: func(announced Backlog) {
+			backlogCount++
+			if err := s.store.checkBacklog(t, announced, s.primary); err != nil {
+				t.Error(err)
+			}
+		}})
+		large := s.primary.beginStream()
+		for first := keysPerTable; first < keysPerTable+80; first += 10 {
+			s.writeRows(large.addInsert, first, first+10)
+			s.primary.emitChunk(large)
+			s.deliverAndExpectPublished(time.Second)
+		}
+		s.engine.runLocked(func() { s.engine.shared.MaxPendingChanges = 1 })
+		s.restartProcess(0, func() {
+			s.writeRows(large.addUpdate, keysPerTable, keysPerTable+3)
+			s.primary.emitChunk(large)
+			s.primary.commit(large)
+		}, func(records []change.Record) []change.Record {
+			last := len(records) - 2
+			merged := records[last-1]
+			merged.EndIndex, merged.Changes = records[last].EndIndex, slices.Concat(merged.Changes, records[last].Changes)
+			return slices.Concat(records[:last-1], []change.Record{merged}, records[last+1:])
+		})
+		if s.deliverAndExpectPublished(time.Minute); backlogCount != 1 {
+			t.Errorf("%d backlogs; expected 1", backlogCount)
+		}
 	})
 }
