@@ -159,7 +159,7 @@ If the primary writes r rows a second and the replica R, reopening leaves up to 
 | Commit at intervals, and hide those transactions from snapshots | It forges snapshot files, and moves the cost to every rollback. |
 | Write a two-phase state file after the crash | A hint bit of an abort can reach the disk before its WAL record, so rows could be lost silently. |
 
-So intervals are off. A hang is rare and affects one replica, while a second pass is ordinary and delays all. Two changes reduce what a hang costs: a large stream has 16 workers and not 4,
+So intervals were turned off, until they were [measured in time](resumable-work.md#open-transactions). A hang is rare and affects one replica, while a second pass is ordinary and delays all. Two changes reduce what a hang costs: a large stream has 16 workers and not 4,
 so the hung one holds a sixteenth, and its buckets are then divided among 8. A hang that blocks every worker, or a crash without warning, repeats the whole stream.
 
 The longest stall in seconds after a ptrace stop of a running `UPDATE` near the end of 5M rows. One replica with 8 workers shared a virtual machine of 8 cores with the primary, on PostgreSQL 18.6. The builds did not alternate.

@@ -1,0 +1,75 @@
+# Resuming a catch-up and an open transaction after a restart
+
+## Problem
+
+A kill during a catch-up with 2.5% of a 6.7 GB table copied it whole: 218 s unreadable, 92 GB written. The backlog was only in memory and unlinked files.
+A kill late in a transaction of 30M rows applied all of them again, for 49 s on 8 cores, because recovery rolled back all undecided work.
+
+Both need a name for "these changes of that transaction" that outlives the process, and that is right in another relay's log, whose chunks, indexes and rolled-back ranges differ.
+That name is the *ordinal* among the surviving changes, with a digest of those changes. The digest is two CRCs over a chunk's bytes, carried from chunk to chunk, so it needs no decoding.
+
+## Catch-ups
+
+| Option | Outcome |
+|---|---|
+| Store the backlog's rows in the commit | The commit would write up to 1 GB while all tables wait. Kept only for the few rows that the serial writer holds back. |
+| Store them in the background | A kill in the first seconds still costs a copy. |
+| Keep the chunk files | They need a flush before the decision, and neither a base image nor a clone has them. |
+| Apply the whole transaction again, idempotently | Wrong for keyless tables and for key changes that keep an out-of-line value, and unbounded. |
+| Record the routing, and route again | It depends on measured weights and on timing. |
+| Record the runs of ordinals that no worker has applied | Chosen. A backlog that is a suffix is two runs. The commit reads only the destinations of partly applied chunks. |
+
+- **The first attempt reads the same selection as a resumed one**, from the retained chunks. The separate readers of postponed rows are gone, so every catch-up and model run tests the selection.
+- **The backlog commits in pieces of about 2 s.** The catch-up's engine now records its decisions, so recovery commits its prepared transactions. It makes no early inserts, which would need undo records of their own.
+- **A failure is retried from the record**, three times without progress. Any failure used to cause a copy.
+- **An enum label's rename** was noticed only by a running catch-up. The record has a digest of the renamed labels.
+
+## Open transactions
+
+| Option | Outcome |
+|---|---|
+| List each worker's segments, and route the replay as before | It needs the router's state on disk, and decodes every row again. |
+| Resume from a relay's bookmark, without a replay | Constant time, but only on one incarnation of one relay, and a conflict needs the earlier chunks anyway. Not built. |
+| A companion process that prepares when the replica dies | It covers neither a crash of the store nor a power loss. |
+| All workers end their segments at one chunk | Chosen. The saved work is a prefix, so the router only checksums it. |
+
+[Intervals were off](stream-segments.md#deferral-removed) because a prepared row cannot be changed before the commit. That has not changed. The first interval now ends after 5 s of one worker's
+time in steps, and not after a number of rows, so a job that a restart repeats in 5 s never pays. Later intervals add no such cost, and are a third of that or an eighth of the time so far.
+With 16 workers the 512 segments last for 32 intervals: about 320 s of each worker's time, with at most 10 s lost through the first 80 s. Beyond that the loss is an eighth, and then all later work.
+
+## Runs
+
+PostgreSQL 18.6, one table of two integers, and one replica on 3 CPUs, so with 3 workers. The machine's load was 36 to 80 on 32 CPUs. Single runs unless three figures are given.
+The time is from the restart, or else the commit, until a fresh read of the table succeeds. Sums of the rows matched in every run.
+
+| Case | Before | After | Peak memory after |
+|---|---|---|---|
+| Kill before the commit of an update of 2M rows | 4.5 s | 5.3 s; no interval had ended | 215 MiB |
+| The same with 10M rows | 19.4 s | 3.0 s; 9.67M rows kept | 263 MiB |
+| Kill 2 s into the catch-up with a backfill of 4M rows | 8.3 s, by a copy | 6.3 s | 272 MiB |
+| Kill 8 s into that of 10M rows | Not run | 5.4 s; 6.8M rows kept | 264 MiB |
+| A catch-up with 3M rows without a kill, alternating | 4.5, 5.5, 5.6 s | 5.8, 5.5, 6.0 s | 333 MiB |
+
+The relay's replay of 10M rows took 0.45 s, and reading them for a catch-up 0.48 s. That is the only part that grows with the transaction, besides the last interval. For 50M such rows it would be 2.3 s,
+and the last interval up to an eighth of the work. So the goal of 5 s is plausible with 16 workers, and out of reach with 3. Neither was measured.
+
+The price is a second pass over saved rows. The update of 5M rows is followed by one of every n-th row:
+
+| Second pass | `--segment-interval 0` | Default |
+|---|---|---|
+| Every 10th row | 0.10 s | **2.3 s** |
+| Every 3rd row | Not run | **10.3 s** |
+| Every row | 0.18 s | 0.12 s |
+
+Other tables lagged at most 0.5 s. The worst case is a commit just after the workers have started again, and costs every replica what a kill used to cost one.
+
+## Wrong guesses
+
+- **Updates cannot show a row that is applied twice.** Two mutations of the code survived the random restarts until those also inserted rows, and had pending rows inside a prefix.
+- **A digest that differs is not yet a verdict.** A replay has a rolled-back range before its rollback. The manifest has the stream's length, and a prefix is given up only after that.
+- **Time in steps includes lock waits**, so a small transaction would have prepared too. If its segment blocked a commit, the segments of all streams would be rolled back. Only heavy streams have intervals.
+
+## Not done
+
+- A prefix with rows of a shadow table needs that table's predicted definition on disk. Such a load is repeated from its start.
+- A large transaction that commits while its table is catching up is one piece of that catch-up.
