@@ -63,6 +63,7 @@ func TestWrites(t *testing.T) {
 		namedTest{"copy", testCopyFrom},
 		namedTest{"pipelines", testWritePipelines},
 		namedTest{"shared connections", testSharedPrimaryConnections},
+		namedTest{"interpreters", testInterpreterKeepsItsConnection},
 		namedTest{"generated sessions", testRouterAnswersLikeThePrimary},
 		namedTest{"cancel and loss", testCancelAndLossOnPrimary},
 		namedTest{"OIDs of types", testWriterAvoidsLocalTypes},
@@ -425,4 +426,21 @@ func testTLSAndMD5OnPrimary(t *testing.T, f *fleet) {
 		return err == nil && conn.Close(t.Context()) == nil
 	})
 	f.connect(t, "user=legacy").expect(onReplica+", session_user, ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()", "f legacy t I")
+}
+
+// testInterpreterKeepsItsConnection uses PL/pgSQL's handler under another name, which is all that the router sees of a language.
+func testInterpreterKeepsItsConnection(t *testing.T, f *fleet) {
+	f.ExecPrimary(t, `CREATE TRUSTED LANGUAGE other HANDLER plpgsql_call_handler;
+		CREATE FUNCTION get_backend() RETURNS int LANGUAGE other AS 'BEGIN RETURN pg_backend_pid(); END'`)
+	first, others := f.connect(t), []*client{f.connect(t), f.connect(t), f.connect(t)}
+	backend := first.query("BEGIN; SELECT get_backend(); COMMIT")
+	for _, other := range others {
+		if response := other.query("BEGIN; SELECT pg_backend_pid()"); strings.Fields(response)[0] == strings.Fields(backend)[0] {
+			t.Errorf("another client has got the backend: %q after %q", response, backend)
+		}
+	}
+	for _, other := range others {
+		other.expect("COMMIT", "I")
+	}
+	f.ExecPrimary(t, "DROP LANGUAGE other CASCADE")
 }

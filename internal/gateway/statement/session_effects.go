@@ -39,7 +39,8 @@ type SessionEffects struct {
 	// Calls has the lower-case names of the functions that it may call. HasUnknownCalls is set if there are more.
 	Calls           map[string]bool
 	HasUnknownCalls bool
-	// HasHiddenState is set if it may assign a parameter of another name, seed the random generator, open a dblink or load a library.
+	// HasHiddenState is set if it may assign a parameter of another name, seed the random generator, open a dblink, load a library
+	// or run inline code in another interpreter.
 	HasHiddenState bool
 	// MayAssign is set by a command that can assign a parameter for the session, or that has code of its own.
 	MayAssign bool
@@ -65,7 +66,10 @@ func (e *SessionEffects) AddStatements(sql string, dialect Dialect) {
 			e.PreparedNames = append(e.PreparedNames, strings.Clone(lookahead.classify().Name))
 		case first.isWord("do"):
 			for e.MayAssign = true; !lookahead.current.endsStatement(); lookahead.advance() {
-				if code, isDecoded := lookahead.current.decode(); lookahead.current.kind == tokenString {
+				if lookahead.acceptWords("language") {
+					language, _ := lookahead.current.decode()
+					e.HasHiddenState = e.HasHiddenState || language != "plpgsql"
+				} else if code, isDecoded := lookahead.current.decode(); lookahead.current.kind == tokenString {
 					e.HasHiddenState = e.HasHiddenState || !isDecoded
 					e.AddCode(code)
 				}

@@ -34,7 +34,9 @@ func TestSessionEffects(t *testing.T) {
 		"SELECT set_config($1, f(a, true), false)":                          "hidden",
 		"DO $$BEGIN EXECUTE 'SELECT set_config(''a.c'', $1, false)'; END$$": "a.c",
 		"DO $$BEGIN SET a.d = 1; EXECUTE 'SET a.' || name || ' = 1'; END$$": "a.d hidden",
-		"SELECT setseed(0)": "hidden",
+		"DO LANGUAGE plperl $$ $_SHARED{a} = 1 $$":                          "hidden",
+		"DO $$BEGIN END$$ LANGUAGE plpgsql":                                 "",
+		"SELECT setseed(0)":                                                 "hidden",
 	} {
 		var effects SessionEffects
 		effects.AddStatements(sql, Dialect{})
