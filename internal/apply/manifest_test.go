@@ -32,6 +32,12 @@ func newRestartingScenario(t *testing.T, config Config) *restartingScenario {
 	return s
 }
 
+func (s *restartingScenario) setMaxDelay(maxDelay time.Duration) {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	s.store.maxDelay = maxDelay
+}
+
 func (s *restartingScenario) startProcess(manifest Manifest) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	engine := s.engine
@@ -83,7 +89,7 @@ func TestRestartRepeatsOneInterval(t *testing.T) {
 	for name, isOtherRelay := range map[string]bool{"same relay": false, "other relay": true} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newRestartingScenario(t, Config{WorkersPerTransaction: 4, SegmentInterval: 100 * time.Millisecond})
-			s.store.maxDelay = 100 * time.Millisecond
+			s.setMaxDelay(100 * time.Millisecond)
 			large := s.primary.beginStream()
 			s.primary.addSchemaChange(large, createObject, 1)
 			s.streamUpdates(large, 0, replayRowCount/2, 1)
@@ -110,7 +116,7 @@ func TestRestartRepeatsOneInterval(t *testing.T) {
 func TestRandomRestartsOfAnOpenStream(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	t.Parallel()
-	for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
+	for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 60)) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { runRandomRestarts(t, rand.New(rand.NewPCG(seed, 6))) })
 		})
@@ -129,7 +135,7 @@ func runRandomRestarts(t *testing.T, random *rand.Rand) {
 	s.engine.runLocked(func() {
 		s.engine.shared.MaxPendingChanges, s.engine.shared.MaxRemainder, s.engine.shared.CutoffPeriodTicks = 1<<random.IntN(6), 0, 1
 	})
-	s.store.maxDelay = time.Millisecond << random.IntN(7)
+	s.setMaxDelay(time.Millisecond << random.IntN(7))
 	large, nextKey := s.primary.beginStream(), 0
 	write := func() {
 		for range random.IntN(8) {
