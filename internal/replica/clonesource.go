@@ -59,11 +59,13 @@ func (n *node) serveClones(ctx context.Context, conn *pgx.Conn, database string,
 			return tablesync.WaitUntilCommitted(ctx, engine, position, maxCloneSourceStaleness)
 		},
 		IsLagging: func() bool {
-			if isFresh(n.publisher.GetStatus(), cloneLagThreshold) {
+			published := n.publisher.GetStatus()
+			if isFresh(published, cloneLagThreshold) {
 				return false
 			}
-			status := engine.GetStatus() // Without a backlog the cause is the relay or the primary.
-			return status.Committed < status.Received
+			// A short staleness without a backlog can come from a disk or a network that the clone saturates. A long one is an outage.
+			status := engine.GetStatus()
+			return status.Committed < status.Received || isFresh(published, maxCloneSourceStaleness)
 		},
 		IsCheckpointCostly: func() bool { return time.Duration(n.estimatedRedoTime.Load()) > maxImmediateRedoTime },
 		GetMaxWALBytes: func() int64 {
