@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
@@ -49,6 +50,11 @@ func startCluster(t *testing.T, options clustertest.Options, configurePeer func(
 		}
 	}
 	c.Cluster = clustertest.Start(t, options)
+	pgtest.WaitUntil(t, "the relay names the peer", func() bool {
+		return slices.ContainsFunc(c.GetRelayStatus(t, 0).Subscribers, func(subscriber admin.SubscriberStatus) bool {
+			return subscriber.GatewayAddress != "" && subscriber.DurableLSN != 0
+		})
+	})
 	writer := c.ConnectPrimary(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
