@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres/pgtest"
@@ -230,6 +231,19 @@ func TestTokenEncryptsTheConnection(t *testing.T) {
 		if strings.Contains(transcript.String(), text) {
 			t.Errorf("%q has crossed the network as plain text", text)
 		}
+	}
+}
+
+func TestStreamsOfALaggingSourceShareOneInterval(t *testing.T) {
+	t.Parallel()
+	s := &session{sourceRun: &sourceRun{SourceStore: SourceStore{IsLagging: func() bool { return true }}}, ctx: t.Context()}
+	startTime := time.Now()
+	var streams sync.WaitGroup
+	for range streamCount {
+		streams.Go(s.waitWhileLagging)
+	}
+	if streams.Wait(); time.Since(startTime) < streamCount*laggingBlockInterval {
+		t.Errorf("%d blocks were admitted within %s", streamCount, time.Since(startTime))
 	}
 }
 
