@@ -105,6 +105,7 @@
 
 ## Seeding
 
+- [Cloning a peer's files in rounds](seeding/clone.md)
 - [A table's snapshot without a slot](seeding/copy-snapshot.md)
 - [A lost disk beside a long transaction](seeding/lost-disk.md)
 - [Seeding and table copies](seeding/seeding.md)
