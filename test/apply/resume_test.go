@@ -38,6 +38,13 @@ func TestCatchUpResumes(t *testing.T) {
 		resumesCatchUp("after_piece", crashpoint.AfterBacklogPiece, resumeMessage),
 		resumesCatchUp("after_decision", crashpoint.AfterDecision, resumeMessage),
 		resumesCatchUp("before_ready", crashpoint.BeforeTableReady, catchUpMessage),
+		{"compatible_changes", resumedFixture, func(s *scenario) {
+			s.requireNoError(s.cluster.Replicas[0].Stop())
+			s.crashReplica(crashpoint.BeforeCatchUp, func() {
+				s.exec("ALTER TABLE items ADD size int; INSERT INTO items SELECT id, 'x', 1 FROM generate_series(1001, 50000) id",
+					"ALTER TABLE items RENAME size TO length; ALTER TABLE items ADD width int DEFAULT 7", "UPDATE items SET width = 8 WHERE id % 1000 = 0")
+			})
+		}},
 		copiesInstead("other_changes", "slipstream.position()", "their digest is"),
 		copiesInstead("trimmed_log", "'0/100'::pg_lsn", change.ErrGap.Error()),
 	})
