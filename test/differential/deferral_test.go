@@ -116,7 +116,7 @@ func (e *episode) compareDuringDeferral() {
 	for _, migration := range deferredMigrations {
 		e.runControlStatement("BEGIN; " + migration + "; COMMIT")
 	}
-	e.waitForServers()
+	e.waitForStandby()
 	standby, replica := e.newStandbyReader("role_1"), e.connectFreshReader("role_1")
 	defer standby.close()
 	compare := func(query string, actual answer) {
@@ -125,6 +125,8 @@ func (e *episode) compareDuringDeferral() {
 			e.Errorf("%s: %.200q and error %v, expected %.200q and error %v", query, fmt.Sprint(actual.lines), actual.err, fmt.Sprint(expected.lines), expected.err)
 		}
 	}
+
+	testsupport.RequireNoError(e.T, replica.runQuery(e.Context(), "SELECT").err) // The replica has reached the migrations' position.
 
 	// A transaction's first query waits, and so does the analysis of a statement.
 	var waiting sync.WaitGroup
@@ -215,7 +217,7 @@ func (e *episode) crashDuringDeferral(point crashpoint.Point, index int) {
 func (e *episode) crashStoreDuringDeferral() {
 	store := e.holdDeferredQueue("held_again")
 	e.writeAroundMigration("store_crash")
-	e.cluster.WaitUntilCaughtUp(e.T)
+	testsupport.RequireNoError(e.T, e.connectFreshReader("postgres").runQuery(e.Context(), "TABLE other").err)
 	if count := pgtest.QueryValue[int](e.T, store, "SELECT count(*) FROM slipstream.deferred_change"); count < 8 {
 		e.Errorf("%d commits are deferred, expected at least 8", count)
 	}

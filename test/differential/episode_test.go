@@ -208,13 +208,17 @@ func (e *episode) newStandbyReader(role string) *reader {
 }
 
 func (e *episode) waitForServers() {
+	e.waitForStandby()
+	e.cluster.WaitUntilCaughtUp(e.T)
+}
+
+func (e *episode) waitForStandby() {
 	position := pgtest.QueryValue[string](e.T, e.writer, "SELECT pg_current_wal_flush_lsn()::text")
 	standby := clustertest.Connect(e.T, e.standby.DSN(cluster.Database))
 	defer standby.Close(e.Context())
 	pgtest.WaitUntil(e.T, "the standby has replayed "+position, func() bool {
 		return pgtest.QueryValue[bool](e.T, standby, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position)
 	})
-	e.cluster.WaitUntilCaughtUp(e.T)
 }
 
 // compareServers runs the same queries on the standby and on each replica, as each role, after the primary's last commit.

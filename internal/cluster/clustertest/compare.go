@@ -19,7 +19,7 @@ const maxReportedRows = 10
 func (c *Cluster) WaitUntilCaughtUp(t testing.TB) {
 	t.Helper()
 	c.readFromReplicas(t, "reaches the primary's position", func(ctx context.Context, _ *cluster.Node, conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "SELECT slipstream.position()")
+		_, err := conn.Exec(ctx, "SELECT slipstream.position(), NULL::regclass") // The type makes it wait for deferred schema changes too.
 		return err
 	})
 }
