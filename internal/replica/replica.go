@@ -115,8 +115,8 @@ type node struct {
 	cloneRefusal  atomic.Pointer[string]
 	// durablePosition is zero until the store has recovered, and while it seeds.
 	durablePosition atomic.Uint64
-	// localTypesReason is the result of schema.DescribeLocalTypes, or nil before the store has started.
-	localTypesReason atomic.Pointer[string]
+	// localTypes is nil before the store has started.
+	localTypes atomic.Pointer[schema.LocalTypes]
 	// estimatedRedoTime is a time.Duration.
 	estimatedRedoTime atomic.Int64
 	// engine and subscription are nil between two runs of apply.
@@ -177,7 +177,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.followServerSettings()
-	n.config.Schema.GetSource = n.relaySource.get
+	n.config.Schema.GetSource, n.config.Schema.OnLocalTypes = n.relaySource.get, n.announceLocalTypes
 	n.config.Schema.FatalScripts = &schema.FatalScripts{}
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
 	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary, n.logger)

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
 	"slipstream/internal/gateway"
+	"slipstream/internal/notify"
 	"slipstream/internal/schema"
 	"slipstream/internal/snapshot"
 )
@@ -24,16 +25,27 @@ func (n *node) newRouterConfig() gateway.RouterConfig {
 
 // refreshLocalTypes precedes the first snapshot of a store, and then runs periodically.
 func (n *node) refreshLocalTypes(ctx context.Context, conn *pgx.Conn) error {
-	reason, err := schema.DescribeLocalTypes(ctx, conn)
+	previous := n.localTypes.Load()
+	next, err := previous.Refresh(ctx, conn)
 	if err == nil {
-		n.localTypesReason.Store(&reason)
+		n.localTypes.CompareAndSwap(previous, next) // An announcement in between is newer.
 	}
 	return err
 }
 
+// routerStatusLifetime exceeds the time after which a router has either read the replica's status again, or stopped using the replica.
+const routerStatusLifetime = time.Second
+
+// announceLocalTypes implements schema.Options.OnLocalTypes. It delays the commit of the first such type until the routers know of it.
+func (n *node) announceLocalTypes(ctx context.Context, local schema.LocalTypes) {
+	if previous := n.localTypes.Swap(&local); previous != nil && previous.Reason == "" && len(n.gateway.ListRouterURLs()) > 0 {
+		notify.Sleep(ctx, routerStatusLifetime)
+	}
+}
+
 func (n *node) hasPrimaryTypeOIDs() bool {
-	reason := n.localTypesReason.Load()
-	return reason != nil && *reason == ""
+	local := n.localTypes.Load()
+	return local != nil && local.Reason == ""
 }
 
 func (n *node) getLocalPassword(role string) string {

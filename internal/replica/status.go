@@ -74,8 +74,8 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	}
 	n.mutex.Unlock()
 	status.DefaultStalenessOverride = n.formatStalenessOverride()
-	if reason := n.localTypesReason.Load(); reason != nil {
-		status.LocalTypesReason = *reason
+	if local := n.localTypes.Load(); local != nil {
+		status.LocalTypesReason = local.Reason
 	}
 	status.RouterURLs = n.gateway.ListRouterURLs()
 	status.CloneReceiver = n.cloneSource.GetReceiver()

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -32,6 +33,38 @@ const (
 // DescribeLocalTypes says why the store has a type with another OID than on the primary. It returns "" if there is none.
 func DescribeLocalTypes(ctx context.Context, store *pgx.Conn) (string, error) {
 	return pgclient.QueryValue[string](ctx, store, "SELECT coalesce(slipstream.describe_local_types(), '')")
+}
+
+// LocalTypes is a result of DescribeLocalTypes.
+type LocalTypes struct {
+	Reason string
+	// XID, unless it is zero, is the store's transaction that has seen Reason. Other sessions may see it only after that one's commit.
+	XID uint32
+}
+
+// Refresh returns l itself while its transaction is open, and otherwise the present state.
+func (l *LocalTypes) Refresh(ctx context.Context, store *pgx.Conn) (*LocalTypes, error) {
+	if l != nil && l.XID != 0 {
+		if isOpen, err := pgclient.QueryValue[bool](ctx, store, "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid = $1)", l.XID); isOpen || err != nil {
+			return l, err
+		}
+	}
+	reason, err := DescribeLocalTypes(ctx, store)
+	return &LocalTypes{Reason: reason}, err
+}
+
+// announceLocalTypes calls Options.OnLocalTypes.
+func (r *reconciler) announceLocalTypes(ctx context.Context) error {
+	mayHaveNewType := func(o *object) bool { return o.hasType() || o.Class == description.ClassExtension }
+	if r.options.OnLocalTypes == nil || r.isSeeding || !slices.ContainsFunc(r.changed, mayHaveNewType) {
+		return nil
+	}
+	var local LocalTypes
+	err := r.conn.QueryRow(ctx, "SELECT coalesce(slipstream.describe_local_types(), ''), pg_current_xact_id()::xid").Scan(&local.Reason, &local.XID)
+	if err == nil && local.Reason != "" {
+		r.options.OnLocalTypes(ctx, local)
+	}
+	return err
 }
 
 // hasType reports whether o is a type or has a row type.

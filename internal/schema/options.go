@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"context"
+
 	"slipstream/internal/change"
 	"slipstream/internal/schema/tablestate"
 )
@@ -29,6 +31,8 @@ type Options struct {
 	RowComparer *RowComparer
 	// TypeOIDReader, unless it is nil, supplies the OIDs of types that the descriptions of an earlier release lack.
 	TypeOIDReader *TypeOIDReader
+	// OnLocalTypes, unless it is nil, precedes the commit of a schema change that can have added a type without the primary's OID.
+	OnLocalTypes func(context.Context, LocalTypes)
 }
 
 // SeedPlan is the work that remains after CreateObjects.

@@ -128,8 +128,8 @@ const isColumnTypeSQL = `EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refclas
 
 // finishExclusion comes last, so that readers can finish while the reconciliation waits for their locks.
 func (r *reconciler) finishExclusion(ctx context.Context) error {
-	if r.barrier == nil {
-		return nil
+	if err := r.announceLocalTypes(ctx); err != nil || r.barrier == nil {
+		return err
 	}
 	if len(r.guardedTables) > 0 {
 		// The values of a column change with the table whose row type they have.

@@ -60,13 +60,12 @@ func (f *fleet) createLocalType(t *testing.T) (drop func()) {
 	END LOOP; END $$`, nextOID+1))
 	f.ExecPrimary(t, "CREATE TYPE color AS ENUM ('red')")
 	f.WaitUntilCaughtUp(t)
-	waitForReason := func(expected string) {
-		pgtest.WaitUntil(t, "replica 1 reports "+expected, func() bool { return f.GetReplicaStatus(t, 1).LocalTypesReason == expected })
+	if reason, expected := f.GetReplicaStatus(t, 1).LocalTypesReason, "type public.color could not get it"; reason != expected {
+		t.Errorf("replica 1 serves the type with local_types_reason %q, expected %q", reason, expected)
 	}
-	waitForReason("type public.color could not get it")
 	return func() {
 		f.ExecPrimary(t, "DROP TYPE color")
-		waitForReason("")
+		pgtest.WaitUntil(t, "replica 1 has the primary's OIDs", func() bool { return f.GetReplicaStatus(t, 1).LocalTypesReason == "" })
 	}
 }
 
