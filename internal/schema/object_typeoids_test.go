@@ -135,3 +135,28 @@ func TestTypeOIDsAreAssignedAgainAfterRollback(t *testing.T) {
 	p.checkTypeOIDs()
 	p.checkSameResult("SELECT concat(record_send(whole_1), record_send(whole_40)) FROM whole_1, whole_40")
 }
+
+func TestLocalTypeIsAnnouncedBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "")
+	observer := p.openStore("slipstream_store")
+	var announced *LocalTypes
+	p.options.OnLocalTypes = func(ctx context.Context, local LocalTypes) {
+		announced = &local
+		if refreshed, err := announced.Refresh(ctx, observer); refreshed != announced || err != nil {
+			t.Errorf("before the commit, Refresh = %+v, %v; expected %+v", refreshed, err, announced)
+		}
+	}
+	p.run("CREATE TYPE mood AS ENUM ()")
+	if announced != nil {
+		t.Fatalf("announced %+v for a type with the primary's OID", announced)
+	}
+	p.run("CREATE TABLE keyed (id int) PARTITION BY LIST ((keyed))")
+	if expected := "type public.keyed could not get it"; announced == nil || announced.Reason != expected {
+		t.Fatalf("announced %+v, expected the reason %q", announced, expected)
+	}
+	p.run("DROP TABLE keyed")
+	if refreshed, err := announced.Refresh(t.Context(), observer); err != nil || refreshed.Reason != "" {
+		t.Errorf("after the drop, Refresh = %+v, %v; expected no reason", refreshed, err)
+	}
+}
