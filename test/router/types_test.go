@@ -70,8 +70,8 @@ func (f *fleet) createLocalType(t *testing.T) (drop func()) {
 }
 
 func testWriterAvoidsLocalTypes(t *testing.T, f *fleet) {
-	dropType := f.createLocalType(t)
 	f.useOnly(t, 1)
+	dropType := f.createLocalType(t)
 	c := f.connect(t)
 	c.expect(onReplica, "t I")
 	c.expect(onReplica+", 'red'::color", "f red I")
