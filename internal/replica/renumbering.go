@@ -45,6 +45,7 @@ func (s *supervisor) renumberTypes(ctx context.Context, database string, renumbe
 		s.logger.Warn("the store's types keep their own OIDs until the next start or seed", "error", err)
 		return
 	}
+	s.medium.RequireImage()
 	s.logger.Info("renumbered the store's types", "copied_tables", copyCount)
 }
 
