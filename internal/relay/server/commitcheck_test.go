@@ -77,5 +77,5 @@ func TestTruncateHidesAnUndoneWriteToItsTable(t *testing.T) {
 			checkErr = errors.New("the commit has no mark")
 		}
 	}
-	testsupport.ExpectKnownIssue(t, "Three catalog changes that bypass event triggers on pgoutput", "no mark", checkErr)
+	testsupport.ExpectKnownIssue(t, "An undone catalog write beside a TRUNCATE on pgoutput", "no mark", checkErr)
 }

@@ -1,0 +1,32 @@
+# Measuring the router
+
+## Problem
+
+The router's figures came from `pgbench` on a machine that ran other work, at a quarter of the intended read rate. Two scenarios now repeat them beside PgBouncer with HAProxy.
+
+## Method
+
+A read's latency counts from its scheduled time. Counting from the send would have hidden the first result: the machine could not carry the offered rate, and the backlog grew for the whole run.
+HAProxy gets `on-marked-down shutdown-sessions`, without which PgBouncer keeps a stale replica's connections for good, so the comparison is with a careful set-up.
+
+## Runs
+
+An otherwise idle 32-core machine, three runs each, at 40,000 bookings/s with a 5M-row rebill, and 50,000 offered reads a second from 600 clients:
+
+| Endpoint | Reads a second | Errors |
+|---|---|---|
+| Router, unnamed statements | 27,738; 32,299; 30,558 | 0 |
+| Router, prepared statements, faults of 3 s | 36,105; 40,515; 38,690 | 0 |
+| PgBouncer, unnamed statements | 12,941; 16,869; 16,862, and with faults of 3 s 16,190; 16,430; 16,904 | 315 to 387 |
+
+The guess that planning explained the gap was a third right. With prepared statements, 25 to 26.5 cores were busy on average: 4.8 in the load generator, 4.7 in the primary, 2.1 in the router,
+and 5.5 to 6.7 in each replica, of which apply takes about 2. One of three replicas is out for most of the run. So 50,000 reads a second need a second machine, or cheaper reads in the gateway and the store.
+
+| Idle cluster, unnamed statements | Queries a second | CPU time of the proxy for each |
+|---|---|---|
+| Router, 1 thread | 23,609; 24,358; 24,216 | 41 to 44 µs |
+| Router, 4 threads | 51,278; 58,174; 54,399 | 56 to 60 µs |
+| Router, 32 threads | 50,561; 55,410; 53,998 | 89 to 94 µs |
+| PgBouncer, without HAProxy's time | 23,668; 26,749; 24,495 | 35 to 41 µs |
+
+More than four threads gained nothing and cost half as much CPU time again. What limited those runs was not isolated.
