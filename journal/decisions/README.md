@@ -101,6 +101,7 @@
 
 ## Router
 
+- [Measuring the router](router/benchmark.md)
 - [One endpoint that hides failing replicas](router/routing-and-failover.md)
 - [Writes through a router](router/writes.md)
 
