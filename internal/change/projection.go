@@ -1,7 +1,7 @@
 package change
 
 // Projection removes stored generated columns from rows. A store computes those, and compares them with the primary's.
-// Sources send them for the tables of capture.GeneratedPublicationName, and do not say which columns they are.
+// Sources send them for the tables of capture.GeneratedPublicationNames, and do not say which columns they are.
 // The rows of a load have that layout too, but must not be projected, because their values can be older than the expressions.
 type Projection struct {
 	// From is the layout with those columns, and To the one without.

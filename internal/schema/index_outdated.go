@@ -78,12 +78,20 @@ func (r *reconciler) followRowTypeChanges(ctx context.Context) error {
 			err = r.checkUnawaitedUsers(ctx, relation, users)
 		}
 		if err == nil && (len(users.relations) > 1 || relation.Kind == description.KindComposite) { // A table's own lock has ended the builds on it.
-			err = cmp.Or(r.endIndexBuilds(ctx, indexBuilder), r.copyRowTypeUsers(ctx, users))
+			err = cmp.Or(r.endIndexBuilds(ctx, indexBuilder), r.copyRowTypeUsers(ctx, users), r.reviseRowTypeUsers(ctx, relation, users))
 		}
 		if err = cmp.Or(err, r.discardRowTypeIndexes(ctx, users, kind)); err != nil {
 			return err
 		}
 	}
+	return err
+}
+
+// reviseRowTypeUsers has apply load the type modifiers again that it checks inside the values of relation's row type.
+func (r *reconciler) reviseRowTypeUsers(ctx context.Context, relation *object, users typeUsers) error {
+	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[change.TableID],
+		"UPDATE slipstream.table_state SET revision = revision + 1 WHERE id = ANY ($1) AND id <> $2 RETURNING id", users.relations, relation.OID)
+	r.revisedTables = append(r.revisedTables, ids...)
 	return err
 }
 

@@ -124,7 +124,7 @@ type reconciler struct {
 	// relabels are the entries of ClassRelabel.
 	relabels []*description.Entry
 	tables   map[uint32]*tableChange
-	// revisedTables are the results of recordTypeRename.
+	// revisedTables have a new revision because of an object that they use.
 	revisedTables []change.TableID
 	// updateDisplay also takes the relations in redisplayed, and sets the flags of those in unflagged.
 	redisplayed, unflagged []uint32

@@ -21,8 +21,8 @@ import (
 // Such a write causes a seed. So a copy compares the bytes that the store sends for each column with a modifier with those that it has received.
 // Bytes also differ in the OIDs inside a container, and after a copy as text. Only then do both servers hash the values' text.
 
-const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_attribute; " +
-	"rewrite the column with ALTER COLUMN TYPE ... USING, through text"
+const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_attribute " +
+	"or by a trigger such as moddatetime; remove the type's modifier, or rewrite the column with ALTER COLUMN TYPE ... USING, through text"
 
 // fieldHasher receives the rows of a binary COPY, one for each call. Its sum does not depend on their order.
 type fieldHasher struct {

@@ -3,6 +3,7 @@ package operations
 import (
 	"testing"
 
+	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/capture"
@@ -93,6 +94,34 @@ func TestConcurrentGeneratedColumnsFailNoUpdateWithoutSuperuser(t *testing.T) {
 		return
 	}
 	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", `cannot update table "b"`, err)
+}
+
+// Each command moves its table out of publication slipstream, whose lock lasts until the commit.
+func TestConcurrentGeneratedTimesCauseNoSeedWithoutSuperuser(t *testing.T) {
+	t.Parallel()
+	const addSQL = " ADD local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC') STORED"
+	server := pgtest.StartPrimary(t, nil)
+	conn, job := server.Open(t), server.Open(t)
+	pgtest.Exec(t, conn, managedFixture)
+	pgtest.Exec(t, conn, "SET ROLE app; CREATE TABLE a (id int PRIMARY KEY, moment timestamptz); CREATE TABLE b (LIKE a INCLUDING ALL); INSERT INTO b VALUES (1, now())")
+	c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN() + "&user=administrator", Source: "pgoutput"})
+	pgtest.Exec(t, job, "BEGIN; ALTER TABLE a"+addSQL)
+	pgtest.Exec(t, conn, "ALTER TABLE b"+addSQL+"; UPDATE b SET id = 2")
+	pgtest.Exec(t, conn, "SET TimeZone = 'UTC+3'; CREATE INDEX ON b (local); INSERT INTO b VALUES (3, 'epoch')")
+	c.WaitUntilCaughtUp(t)
+	const readSQL = "SELECT local::text FROM b WHERE id = 3"
+	var actual string
+	if expected := pgtest.QueryValue[string](t, conn, readSQL); c.ConnectReplicaWithLongWait(t, 0).QueryRow(t.Context(), readSQL).Scan(&actual) == nil && actual != expected {
+		t.Errorf("the replica has %s, expected %s or a refusal", actual, expected)
+	}
+	pgtest.Exec(t, conn, "DELETE FROM b WHERE id = 3")
+	pgtest.Exec(t, job, "COMMIT")
+	reader := c.ConnectReplicaWithLongWait(t, 0)
+	pgtest.WaitUntil(t, "table b is readable", func() bool { _, err := reader.Exec(t.Context(), "TABLE b"); return err == nil })
+	c.CompareTables(t, "cron.job")
+	if count := c.GetReplicaStatus(t, 0).SeedCount; count != 1 {
+		t.Errorf("the replica has seeded %d times, expected 1", count)
+	}
 }
 
 func TestInaccessibleSchemaCostsOnlyItsTables(t *testing.T) {

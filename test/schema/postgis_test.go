@@ -28,6 +28,17 @@ func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	clustertest.ForEachSource(t, checkPointsAreExactOrRefused)
 }
 
+// This ST_Buffer is an SQL function that calls GEOS.
+func TestPostGISSQLFunctionHasItsValuesSent(t *testing.T) {
+	t.Parallel()
+	requirePostGIS(t)
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1, Fixture: "CREATE EXTENSION postgis"})
+	c.ExecPrimary(t, "CREATE TABLE site (id int PRIMARY KEY, location geometry, area geometry GENERATED ALWAYS AS (ST_Buffer(location, 1, 8)) STORED)")
+	if !pgtest.QueryValue[bool](t, c.ConnectPrimary(t), "SELECT slipstream.sends_generated_columns('site'::regclass)") {
+		t.Error("sources do not send the column area")
+	}
+}
+
 func checkPointsAreExactOrRefused(t *testing.T, source string) {
 	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
 	c := clustertest.Start(t, clustertest.Options{Source: source, AllowsRepairs: true, Fixture: `

@@ -35,7 +35,10 @@ func TestGeneratedValueOfAnotherSessionIsNeverRecomputed(t *testing.T) {
 		"moved":    "/**/ UPDATE $t SET id = 2, moment = moment",
 		"keyless":  "CREATE TABLE $t (id int, " + columns + "); INSERT INTO $t VALUES (1); COMMIT; /**/ UPDATE $t SET moment = moment",
 		"altered":  "CREATE TABLE $t (id int PRIMARY KEY, moment timestamptz); COMMIT; ALTER TABLE $t ADD " + local + "; /**/ INSERT INTO $t VALUES (1, 'epoch')",
-		"loaded":   "CREATE TABLE $t " + keyed + "; INSERT INTO $t SELECT generate_series(1, 20000); /**/ INSERT INTO $t VALUES (0)",
+		// The WAL source cannot decode aclitem.
+		"undecodable": "CREATE TABLE $t (id int, privilege aclitem GENERATED ALWAYS AS (NULL) STORED, " + columns + "); " +
+			"INSERT INTO $t VALUES (1), (2); COMMIT; /**/ UPDATE $t SET moment = moment WHERE id = 1",
+		"loaded": "CREATE TABLE $t " + keyed + "; INSERT INTO $t SELECT generate_series(1, 20000); /**/ INSERT INTO $t VALUES (0)",
 	}
 	var fixture string
 	for name, script := range scripts {
@@ -90,4 +93,40 @@ func TestValueThatViolatesItsModifierIsNeverConverted(t *testing.T) {
 	for _, table := range []string{"inserted", "updated", "loaded"} {
 		expectStoredRows(t, c, table, "amount")
 	}
+}
+
+func TestModifiersFollowTheAttributesOfARowType(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `
+		CREATE TYPE price AS (code char(3), note text); CREATE TYPE offer AS (prices price[]); CREATE TABLE item (id int PRIMARY KEY, offer offer);
+		CREATE UNLOGGED TABLE imported AS SELECT 1.5::numeric(10, 2) AS amount;
+		UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attrelid = 'imported'::regclass AND attname = 'amount'`})
+	c.WaitUntilCaughtUp(t)
+	c.ExecPrimary(t, `INSERT INTO item VALUES (1, ROW(ARRAY['(EUR,net)'::price])); COMMIT; ALTER TYPE price DROP ATTRIBUTE code; COMMIT;
+		INSERT INTO item VALUES (2, ROW(ARRAY['(gross)'::price]))`)
+	waitForCopies(t, c)
+	if status := c.GetReplicaStatus(t, 0); status.RepairCount > 0 {
+		t.Errorf("the modifier of a dropped attribute caused %d repairs", status.RepairCount)
+	}
+	c.ExecPrimary(t, `ALTER TYPE price ADD ATTRIBUTE amount numeric(10, 4); COMMIT;
+		INSERT INTO item SELECT 3, ROW(ARRAY[ROW('net', amount)::price])::offer FROM imported`)
+	waitForCopies(t, c)
+	expectStoredRows(t, c, "item", "offer")
+}
+
+func TestOpenTransactionDelaysNoOtherTableWithGeneratedValues(t *testing.T) {
+	t.Parallel()
+	const createSQL = `CREATE TABLE %s (id int PRIMARY KEY, moment timestamptz DEFAULT 'epoch', local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC') STORED);
+		INSERT INTO %[1]s VALUES (1)`
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source})
+		pgtest.Exec(t, c.ConnectPrimary(t), "BEGIN;"+fmt.Sprintf(createSQL, "job"))
+		c.ExecPrimary(t, fmt.Sprintf(createSQL, "event"))
+		c.WaitUntilCaughtUp(t)
+		if expectStoredRows(t, c, "event", ""); !t.Failed() {
+			c.ExecPrimary(t, "SET TimeZone = 'UTC+3'; INSERT INTO event VALUES (2)")
+			waitForCopies(t, c)
+			expectStoredRows(t, c, "event", "generated")
+		}
+	})
 }

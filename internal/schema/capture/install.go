@@ -47,6 +47,7 @@ func expandSQL(names []string, replacements ...string) string {
 	expanded := strings.NewReplacer("/* eligibility query */", eligibility,
 		"/* replica identity query */", script.Read(sqlFiles, "replica_identity")).Replace(script.Read(sqlFiles, names...))
 	return strings.NewReplacer(append(replacements, "/* publications */", publications, "/* staging publications */", staging,
+		"/* generated publications */", strings.Join(GeneratedPublicationNames, ", "),
 		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
 		"/* wal publication */", WALPublicationName, "/* has no pgoutput relay */", script.Read(sqlFiles, "has_no_pgoutput_relay"),
 		"/* managed tables query */", readExtensionSQL("managed_tables"), "/* hooking extensions */", readExtensionSQL("hooking_extensions"),

@@ -51,4 +51,9 @@ Of the extensions' modifiers it knows that of `geometry`. Those of pgvector reje
 
 **Cost.** 69 to 81 ns for a row of eight columns with two modifiers, in three runs of a microbenchmark on a busy machine.
 
+**Row types.** Apply kept the positions of a row type's modifiers across `ALTER TYPE`. A dropped attribute then caused needless copies, and an added one was converted unchecked.
+Such a change now increases the revision of every table that contains the type (`TestModifiersFollowTheAttributesOfARowType`).
+
+**No catalog write is needed.** The trigger `moddatetime` ignores the precision of its column, so a `timestamp(3)` gets microseconds. Apply used to round them, and a seed refused the table.
+
 **Test.** `TestValueThatViolatesItsModifierIsNeverConverted` failed for an insert, an update and a load.

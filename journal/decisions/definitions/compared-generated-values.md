@@ -12,7 +12,7 @@ different zone files or GEOS. Equal inputs then have different stored values, an
 | Distrust zone files that are newer than the postmaster | It needs a superuser, and each routine update of tzdata would make these tables unreadable until a restart. |
 | Send them for the tables concerned, and compare | Chosen. |
 
-**Design.** The publication that already sent generated columns for keyless tables on 18 now also has the tables whose expression passes a time zone or calls an extension's C function, from version 15 on.
+**Design.** Four staging publications, which on 18 also send the generated columns of keyless tables, have the tables whose expression passes a time zone or calls an extension's function, from version 15 on.
 The WAL decoder sees that membership, and needs no expressions. Replicas accept both layouts, so a table moves there beside its writers and without a copy, also at an upgrade.
 Replicas of the previous release refuse its members.
 
@@ -20,10 +20,19 @@ An insert returns the computed values, because a keyless shadow table can lack a
 Evaluating the deparsed expression instead would compute each value twice, and its names can be exchanged meanwhile.
 Copies of a keyless row merge by their inputs, so two with different values are a difference themselves.
 
-**Cost.** These tables lose `COPY` and updates by address, and an update has a second lookup. That was not timed. Only one open transaction can add tables to the publication.
+**Cost.** These tables lose `COPY` and updates by address, and an update has a second lookup. That was not timed.
 
 **Cannot be closed by a comparison.** On pgoutput before 18, two sessions with different libraries send identical messages for different stored values. Only refusing every zone and PostGIS would be safe there.
-A table with a generated column whose type the WAL decoder lacks is also sent without its values.
+Version 14 has no staging publications, so its WAL source sends none either. The decoder marks a generated value of a type that it lacks as unchanged, which is not compared.
+
+**What the first version got wrong.**
+
+| Case | Effect | Fix |
+|---|---|---|
+| One publication | Beside an open transaction with such a table, every other new one was unreadable. | Four. Sending the values from all staging publications would slow the first load of each `tsvector`; an ordinary one until a later move would leave rows uncompared. |
+| Two open transactions add such a column, without a superuser | The second could not leave publication `slipstream`, so its capture failed and all replicas seeded. | The table stays published, and each command refuses it until a relay has moved it. With only the first command's refusal, `CREATE INDEX` ended it. |
+| Only C functions counted | `ST_Buffer(geometry, float8, integer)` is an SQL function around GEOS. | Every member of an extension counts. |
+| One column of an undecodable type | The table was sent without any generated value, and a redefined UTC gave wrong rows. | The marker above. |
 
 **Test.** `TestGeneratedValueOfAnotherSessionIsNeverRecomputed` has six kinds of write on both sources. The earlier program gave other rows in 11 of the 12 cases.
 A redefined UTC stands for another library: apply cannot tell the causes apart.

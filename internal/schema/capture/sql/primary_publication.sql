@@ -256,13 +256,13 @@ BEGIN
             RETURN QUERY SELECT slipstream.update_publication(ARRAY[t.table_oid]);
             CONTINUE;
         END IF;
-        IF t.needs_move AND slipstream.filter_locked_relations(ARRAY[t.table_oid], slipstream.list_covering_modes('ACCESS EXCLUSIVE')) <> '{}' THEN
-            BEGIN
-                PERFORM slipstream.publish_generated_columns(t.table_oid);
+        IF t.needs_move THEN
+            IF slipstream.try_publish_generated_columns(t.table_oid) THEN
                 RETURN QUERY SELECT slipstream.update_publication(ARRAY[t.table_oid]);
-            EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-                RETURN NEXT slipstream.defer_table(t.table_oid);
-            END;
+            ELSE -- It stays published, because only a superuser could unpublish it beside the holder of its publication.
+                INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
+                RETURN NEXT slipstream.make_replication_entry('patch', t.table_oid, false, NULL, t.key_columns);
+            END IF;
             CONTINUE;
         END IF;
         published := t.refusal IS NULL AND (t.was_published OR t.is_locked);

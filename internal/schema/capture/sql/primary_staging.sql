@@ -2,12 +2,27 @@
 -- So a transaction adds its tables to a staging publication that no other has locked, and moves them to publication slipstream
 -- at its commit. A relay moves those that remain. Sources read all these publications alike.
 
--- The last one instead keeps the tables whose rows include their stored generated columns: on the WAL source, and from version 18 on
--- on pgoutput. Relays of earlier releases would not read one with a new name.
+-- The last ones instead keep the tables whose rows include their stored generated columns: on the WAL source, and from version 18 on
+-- on pgoutput. Relays of earlier releases would not read one with a new name. The result stands for any of them.
 CREATE OR REPLACE FUNCTION slipstream.get_generated_publication() RETURNS name LANGUAGE sql STABLE AS $$
-    SELECT names[cardinality(names)] FROM CAST('{/* staging publications */}' AS name[]) names
+    SELECT names[cardinality(names)] FROM CAST('{/* generated publications */}' AS name[]) names
     WHERE current_setting('server_version_num')::integer >= 150000
 $$;
+
+-- Adds a table to one of those, or raises lock_not_available. A transaction keeps to the one that it has locked.
+CREATE OR REPLACE FUNCTION slipstream.add_to_generated_publication(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    publication name;
+BEGIN
+    FOR publication IN SELECT name FROM unnest('{/* generated publications */}'::name[]) name
+        ORDER BY current_setting('slipstream.has_locked_' || name, true) IS DISTINCT FROM 'on', name DESC
+    LOOP
+        IF slipstream.try_alter_publication(publication, 'ADD', ARRAY[table_oid]) THEN
+            RETURN;
+        END IF;
+    END LOOP;
+    RAISE lock_not_available USING MESSAGE = 'other transactions have locked all publications of generated columns';
+END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_staging_enabled() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -29,7 +44,7 @@ BEGIN
             WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped OFFSET 0) e(tree)
         WHERE current_setting('server_version_num')::integer >= 180000 AND (SELECT relreplident = 'f' FROM pg_class WHERE oid = table_oid)
             OR (slipstream.has_variable_zone(tree) IS NOT NULL OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d{5,})', 'g') parts
-                WHERE (SELECT probin IS NOT NULL FROM pg_proc WHERE oid = parts[1]::oid)))
+                WHERE EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = parts[1]::oid AND deptype = 'e' OFFSET 0)))
                 AND slipstream.is_staging_enabled() LIMIT 1), 'slipstream');
 END $$;
 
@@ -40,7 +55,7 @@ BEGIN
             OR '/* wal publication */' = ANY (slipstream.list_publications_in_snapshot(table_oid)) THEN -- That needs a lock against writers.
         RETURN false;
     END IF;
-    RETURN slipstream.is_published_in_snapshot(table_oid) AND slipstream.choose_publication(table_oid) <> ALL (slipstream.list_publications_in_snapshot(table_oid))
+    RETURN slipstream.is_published_in_snapshot(table_oid) AND NOT slipstream.list_publications_in_snapshot(table_oid) && '{/* generated publications */}'
         AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = table_oid), 'USAGE');
 END $$;
 
@@ -48,7 +63,17 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.publish_generated_columns(table_oid oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 BEGIN
     PERFORM slipstream.set_published(table_oid, false);
-    PERFORM slipstream.alter_publication(slipstream.get_generated_publication(), 'ADD', ARRAY[table_oid]);
+    PERFORM slipstream.add_to_generated_publication(table_oid);
+END $$;
+
+-- publish_generated_columns in a user's transaction, which takes no further lock on the table.
+CREATE OR REPLACE FUNCTION slipstream.try_publish_generated_columns(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM slipstream.publish_generated_columns(table_oid)
+    WHERE slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('ACCESS EXCLUSIVE')) <> '{}';
+    RETURN FOUND;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    RETURN false;
 END $$;
 
 -- Leaves to a relay the tables that an earlier release has published without those columns.
@@ -64,7 +89,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's' AND NOT attisdropped) THEN
         RETURN false;
     END IF;
-    RETURN ARRAY[slipstream.get_generated_publication(), '/* wal publication */']
+    RETURN '{/* generated publications */, /* wal publication */}'::name[]
         && (slipstream.list_publications_in_snapshot(table_oid) || slipstream.choose_publication(table_oid));
 END $$;
 
@@ -111,10 +136,9 @@ BEGIN
             older_slots = ARRAY(SELECT slot_name FROM pg_replication_slots WHERE NOT is_altered AND NOT temporary AND starts_with(slot_name, 'slipstream_')
                 AND (database = current_database() OR slot_name IN (SELECT 'slipstream_' || relay FROM slipstream.heartbeat)));
     END IF;
-    IF EXISTS (SELECT FROM pg_publication p WHERE pubname = slipstream.get_generated_publication()
-            AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
-        PERFORM slipstream.execute_without_triggers(
-            format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', slipstream.get_generated_publication()));
+    PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', pubname))
+    FROM pg_publication p WHERE pubname = ANY ('{/* generated publications */}') AND to_jsonb(p) ->> 'pubgencols' <> 's';
+    IF FOUND THEN
         UPDATE slipstream.capture_state SET staging_versions = (/* staging versions */);
     END IF;
 END $$;
@@ -155,7 +179,10 @@ DECLARE
     is_enabled constant boolean := slipstream.is_staging_enabled();
 BEGIN
     chosen := slipstream.read_catalogs(format('slipstream.choose_publication(%s)', table_oid)) #>> '{}';
-    IF chosen <> 'slipstream' THEN
+    IF is_enabled AND chosen = slipstream.get_generated_publication() THEN
+        PERFORM slipstream.add_to_generated_publication(table_oid);
+        RETURN;
+    ELSIF chosen <> 'slipstream' THEN
         IF NOT is_enabled OR NOT slipstream.try_alter_publication(chosen, 'ADD', ARRAY[table_oid]) THEN
             RAISE lock_not_available USING MESSAGE = format('publication %s is not available', chosen);
         END IF;
@@ -163,14 +190,14 @@ BEGIN
     ELSIF NOT is_enabled THEN
         PERFORM slipstream.set_published(table_oid, true);
         RETURN;
-    ELSIF publication = ANY ('{/* staging publications */}') AND publication IS DISTINCT FROM slipstream.get_generated_publication() THEN
+    ELSIF publication = ANY ('{/* staging publications */}') AND publication <> ALL ('{/* generated publications */}') THEN
         PERFORM slipstream.alter_publication(publication, 'ADD', ARRAY[table_oid]);
         RETURN;
     END IF;
     -- The lock would keep a publication's earlier tables from being moved or unpublished.
     -- The test for those also reads the deleted rows that a slot retains, so a session's transactions use the publications in rotation.
     FOR publication, needs_empty IN SELECT name, pass = 1 FROM generate_series(1, 2) pass, unnest('{/* staging publications */}'::name[]) name
-        WHERE name IS DISTINCT FROM slipstream.get_generated_publication()
+        WHERE name <> ALL ('{/* generated publications */}')
         ORDER BY pass, name <= current_setting('slipstream.last_staging_publication', true)::name, name
     LOOP
         CONTINUE WHEN needs_empty AND EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = publication) OFFSET 0);
@@ -188,7 +215,7 @@ CREATE OR REPLACE FUNCTION slipstream.list_staged_tables(is_own_only boolean) RE
 BEGIN
     RETURN (SELECT coalesce(jsonb_agg(staged), '[]') FROM (
         SELECT prrelid AS table_oid, pubname FROM pg_publication p, LATERAL (SELECT xmin, prrelid FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
-        WHERE pubname = ANY (array_remove('{/* staging publications */}', slipstream.get_generated_publication()))
+        WHERE pubname = ANY ('{/* staging publications */}') AND pubname <> ALL ('{/* generated publications */}')
           AND (NOT is_own_only OR slipstream.is_own(r.xmin))
           AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = prrelid), 'USAGE') LIMIT 200) staged);
 END $$;

@@ -197,7 +197,7 @@ func (v *view) isPublished(class *row) bool { return v.isMember(class, v.isOwnPu
 
 func (v *view) isGeneratedPublication(publication *row) bool {
 	name := v.getName(publication, publicationName)
-	return name == capture.GeneratedPublicationName || name == capture.WALPublicationName
+	return slices.Contains(capture.GeneratedPublicationNames, name) || name == capture.WALPublicationName
 }
 
 func (v *view) isMember(class *row, isSelected func(publication *row) bool) bool {
@@ -255,19 +255,30 @@ func (v *view) describeTable(class *row) (*Table, error) {
 		return nil, fmt.Errorf("table %s: %w", table.Name, err)
 	}
 	if v.isMember(class, v.isGeneratedPublication) {
-		if columns, err := v.buildColumns(uint32(table.ID), "v"); err == nil && datum.CheckColumns(columns) == nil {
-			table.Columns = columns
+		if columns, err := v.buildColumns(uint32(table.ID), "v"); err == nil {
+			addGeneratedColumns(table.Columns, columns)
 		}
 	}
 	table.Layout = hashLayout(table.Columns)
 	return table, nil
 }
 
+// addGeneratedColumns takes the same columns without and with the stored generated ones. A replica compares no value that is marked as unchanged.
+func addGeneratedColumns(columns, withGenerated []datum.Column) {
+	for index, column := range withGenerated {
+		if columns[index].IsOmitted && !column.IsOmitted {
+			column.IsMarked = column.Type.CheckSupport() != nil
+			column.IsOmitted = column.IsMarked
+			columns[index] = column
+		}
+	}
+}
+
 func hashLayout(columns []datum.Column) change.Layout {
 	var names []string
 	var typeOIDs []uint32
 	for _, column := range columns {
-		if !column.IsOmitted {
+		if !column.IsOmitted || column.IsMarked {
 			names, typeOIDs = append(names, column.Name), append(typeOIDs, column.TypeOID)
 		}
 	}

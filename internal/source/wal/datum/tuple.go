@@ -35,6 +35,8 @@ type Column struct {
 	Name    string
 	// IsOmitted is set for a column that is stored but not sent.
 	IsOmitted bool
+	// IsMarked makes an omitted column part of the row, with the marker of an unchanged value.
+	IsMarked bool
 	// Missing is the value of a column that was added with a default, in the tuples that are older
 	// than the column. It is empty for NULL. If MissingErr is set, the value is unknown.
 	Missing    change.Value
@@ -109,6 +111,9 @@ func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tu
 			}
 		}
 		if column.IsOmitted {
+			if column.IsMarked {
+				output = change.Tuple(output).AppendUnchanged()
+			}
 			continue
 		}
 		if role == asComposite {
