@@ -55,8 +55,19 @@ func (r *reconciler) prepareCompatibleChange(ctx context.Context, o *object, isR
 	if err := r.excludeReaders(ctx, o); err != nil || !isRevision {
 		return err
 	}
+	var earlierColumns []*object
+	for _, column := range columns {
+		if column.previous != nil {
+			earlierColumns = append(earlierColumns, &object{Definition: *column.previous})
+		}
+	}
+	var generatedLayouts []change.Layout
+	if projection := buildProjection(0, earlierColumns); projection != nil {
+		generatedLayouts = append(generatedLayouts, projection.From)
+	}
 	_, err = r.conn.Exec(ctx, `UPDATE slipstream.table_state SET revision = revision + 1, layouts_generation = generation,
-		earlier_layouts = CASE WHEN layouts_generation = generation THEN array_remove(earlier_layouts, layout) END || layout WHERE id = $1`, o.OID)
+		earlier_generated_layouts = CASE WHEN layouts_generation = generation THEN earlier_generated_layouts END || $2::bigint[],
+		earlier_layouts = CASE WHEN layouts_generation = generation THEN array_remove(earlier_layouts, layout) END || layout WHERE id = $1`, o.OID, generatedLayouts)
 	return err
 }
 
@@ -65,13 +76,16 @@ type RevisedTable struct {
 	tablestate.Table
 	// EarlierLayouts are those of rows that have a prefix of Columns.
 	EarlierLayouts []change.Layout
-	// MissingValues has the binary format of each column's value in such a row that lacks it, or nil for NULL. It is empty without EarlierLayouts.
+	// EarlierGeneratedLayouts are those of rows that have a prefix of the columns of Projection.From. Projection is nil without them.
+	EarlierGeneratedLayouts []change.Layout
+	Projection              *change.Projection
+	// MissingValues has the binary format of the value of each of Columns in a row that lacks it, or nil for NULL. It is empty without EarlierLayouts.
 	MissingValues [][]byte
 }
 
 // loadRevisionSQL skips the 24 bytes that precede the only element of an array.
 const loadRevisionSQL = `
-SELECT revision, layouts, ARRAY(
+SELECT revision, layouts, CASE WHEN layouts IS NOT NULL THEN earlier_generated_layouts END, ARRAY(
 	SELECT (SELECT substr(pg_catalog.anyarray_send(attmissingval), 25) FROM pg_catalog.pg_attribute
 		WHERE attrelid = store_oid AND attname = c.name::name AND atthasmissing AND atttypid < $2 AND atttypid <> ALL ('{aclitem,aclitem[]}'::regtype[]))
 	FROM unnest(columns) WITH ORDINALITY c(name, ordinal) WHERE layouts IS NOT NULL ORDER BY ordinal)
@@ -80,14 +94,20 @@ FROM slipstream.table_state, LATERAL (SELECT CASE WHEN layouts_generation = gene
 // LoadRevisedTable returns the present definition of noted. Its error wraps ErrOutdatedCopy after any other than a compatible change.
 func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted tablestate.Table) (RevisedTable, error) {
 	type revisionRow struct {
-		Revision       int64
-		EarlierLayouts []change.Layout
-		MissingValues  [][]byte
+		Revision                                int64
+		EarlierLayouts, EarlierGeneratedLayouts []change.Layout
+		MissingValues                           [][]byte
 	}
 	for {
 		rows, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[revisionRow], loadRevisionSQL, uint32(noted.ID), uint32(firstUnstableOID))
 		if err != nil {
 			return RevisedTable{}, fmt.Errorf("read the earlier layouts of table %s: %w", noted.FormatName(), err)
+		}
+		var projection *change.Projection
+		if len(rows) > 0 && len(rows[0].EarlierGeneratedLayouts) > 0 {
+			if projection, err = tablestate.LoadProjection(ctx, store, noted); err != nil {
+				return RevisedTable{}, err
+			}
 		}
 		tables, err := tablestate.LoadTablesByID(ctx, store, []change.TableID{noted.ID})
 		if err != nil {
@@ -95,7 +115,7 @@ func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted tablestate.Tab
 		} else if len(rows) == 0 || len(tables) == 0 || !isRevisionOf(tables[0], noted) {
 			return RevisedTable{}, fmt.Errorf("%w: table %s has changed", tablestate.ErrOutdatedCopy, noted.FormatName())
 		} else if tables[0].Revision == rows[0].Revision {
-			return RevisedTable{tables[0], rows[0].EarlierLayouts, rows[0].MissingValues}, nil
+			return RevisedTable{tables[0], rows[0].EarlierLayouts, rows[0].EarlierGeneratedLayouts, projection, rows[0].MissingValues}, nil
 		}
 	}
 }

@@ -90,16 +90,21 @@ func (b *shadowBuilder) predictColumns(ctx context.Context) (err error) {
 		b.predicted.adoptLoadColumns(b.request.Preview.findDraft(oid).loadColumns)
 	}
 	b.shadow.Columns, b.shadow.KeyColumns, b.shadow.Layout = describeRows(b.predicted.columns, b.predicted.key)
+	b.shadow.Projection = buildProjection(b.shadow.Layout, b.predicted.columns)
+	return nil
+}
+
+// buildProjection returns the result of tablestate.NewProjection for a table's columns.
+func buildProjection(layout change.Layout, columns []*object) *change.Projection {
 	var names []string
 	var typeOIDs []uint32
 	var isGenerated []bool
-	for _, column := range b.predicted.columns {
+	for _, column := range columns {
 		if !column.isDropped && column.Generated != "v" {
 			names, typeOIDs, isGenerated = append(names, column.Name), append(typeOIDs, column.Type.ID), append(isGenerated, column.Generated == "s")
 		}
 	}
-	b.shadow.Projection = tablestate.NewProjection(b.shadow.Layout, names, typeOIDs, isGenerated)
-	return nil
+	return tablestate.NewProjection(layout, names, typeOIDs, isGenerated)
 }
 
 // adoptLoadColumns replaces the columns by those of a load, whose command has not been described yet.

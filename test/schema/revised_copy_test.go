@@ -16,7 +16,9 @@ func TestCopyContinuesAcrossCompatibleChanges(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, Fixture: `CREATE ROLE new_owner; CREATE SCHEMA archive;
 		CREATE TABLE keyed (id int, dropped int, a text, b text, doubled int GENERATED ALWAYS AS (id * 2) STORED) WITH (fillfactor = 10);
 		ALTER TABLE keyed DROP dropped; INSERT INTO keyed SELECT id, repeat('a', 500), 'b' FROM generate_series(1, 2200) id;
-		CREATE TABLE keyless WITH (fillfactor = 10) AS TABLE keyed`})
+		CREATE TABLE keyless WITH (fillfactor = 10) AS TABLE keyed;
+		CREATE TABLE zoned (id int, local timestamp GENERATED ALWAYS AS (to_timestamp(id) AT TIME ZONE 'UTC') STORED, a text, b text) WITH (fillfactor = 10);
+		INSERT INTO zoned (id, a, b) SELECT id, a, b FROM keyed`})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	pgtest.Exec(t, reader, "SET slipstream.wait_timeout = '100ms'")
 	countCopies := func() int {
@@ -24,7 +26,7 @@ func TestCopyContinuesAcrossCompatibleChanges(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		return bytes.Count(log, []byte("copying tables"))
 	}
-	for table, identity := range map[string]string{"keyed": "ADD PRIMARY KEY (id)", "keyless": "REPLICA IDENTITY FULL"} {
+	for table, identity := range map[string]string{"keyed": "ADD PRIMARY KEY (id)", "zoned": "ADD CONSTRAINT zoned_key PRIMARY KEY (id)", "keyless": "REPLICA IDENTITY FULL"} {
 		pgtest.Exec(t, store, "SELECT pg_advisory_lock(1);"+formatInsertTrigger(table, "PERFORM pg_advisory_xact_lock_shared(1) WHERE NEW.id = 1100"))
 		c.ExecPrimary(t, "ALTER TABLE "+table+" RENAME TO item; ALTER TABLE item "+identity)
 		waitForReplica(t, store, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'advisory'")

@@ -42,21 +42,28 @@ func rewriteChanges(encoded []byte, edit func(*change.Change) error) ([]byte, er
 
 func (l revisedLog) reviseChange(c *change.Change) (err error) {
 	table := l.tables[c.Table]
-	if c.ChangesCatalog() || !slices.Contains(table.EarlierLayouts, c.Layout) {
+	var generatedCount int
+	switch {
+	case c.ChangesCatalog():
+		return nil
+	case slices.Contains(table.EarlierLayouts, c.Layout):
+		c.Layout = table.Layout
+	case slices.Contains(table.EarlierGeneratedLayouts, c.Layout):
+		c.Layout, generatedCount = table.Projection.From, len(table.Projection.GeneratedNames)
+	default:
 		return nil
 	}
-	c.Layout = table.Layout
-	if c.Old, err = appendMissingValues(c.Old, table.MissingValues); err == nil {
-		c.New, err = appendMissingValues(c.New, table.MissingValues)
+	if c.Old, err = appendMissingValues(c.Old, generatedCount, table.MissingValues); err == nil {
+		c.New, err = appendMissingValues(c.New, generatedCount, table.MissingValues)
 	}
 	return err
 }
 
-// appendMissingValues leaves an empty tuple, which stands for none, as it is.
-func appendMissingValues(tuple change.Tuple, missingValues [][]byte) (change.Tuple, error) {
+// appendMissingValues leaves an empty tuple, which stands for none, as it is. missingValues lacks generatedCount of its columns.
+func appendMissingValues(tuple change.Tuple, generatedCount int, missingValues [][]byte) (change.Tuple, error) {
 	values, err := tuple.Split(nil)
 	tuple = slices.Clip(tuple)
-	for index := len(values); index > 0 && index < len(missingValues); index++ {
+	for index := len(values) - generatedCount; index > 0 && index < len(missingValues); index++ {
 		if missingValues[index] == nil {
 			tuple = tuple.AppendNull()
 		} else {

@@ -25,6 +25,8 @@ const maxTransientNullRows = 4 << 20
 // transientNulls finds and replaces those NULLs in one table, which has a key.
 type transientNulls struct {
 	layout change.Layout
+	// projection is nil unless the table has a stored generated column.
+	projection *change.Projection
 	// keyIndexes and notNullIndexes are disjoint indexes into a tuple.
 	keyIndexes, notNullIndexes []int
 	// substitutes has an element for each column: nil, or one of its values.
@@ -37,7 +39,10 @@ type transientNulls struct {
 
 func newTransientNulls(ctx context.Context, conn *pgx.Conn, table tablestate.Table) (*transientNulls, error) {
 	var notNullNames []string
-	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $1 AND attnotnull)", table.StoreOID).Scan(&notNullNames); err != nil {
+	var hasGenerated bool
+	err := conn.QueryRow(ctx, `SELECT array_agg(attname::text) FILTER (WHERE attnotnull), count(*) FILTER (WHERE attgenerated = 's') > 0
+		FROM pg_attribute WHERE attrelid = $1`, table.StoreOID).Scan(&notNullNames, &hasGenerated)
+	if err != nil {
 		return nil, fmt.Errorf("list the NOT NULL columns of table %s: %w", table.FormatName(), err)
 	}
 	n := &transientNulls{layout: table.Layout, substitutes: make([]change.Value, len(table.Columns)), violatingKeys: map[uint64]struct{}{}}
@@ -48,7 +53,10 @@ func newTransientNulls(ctx context.Context, conn *pgx.Conn, table tablestate.Tab
 			n.notNullIndexes = append(n.notNullIndexes, index)
 		}
 	}
-	return n, nil
+	if hasGenerated {
+		n.projection, err = tablestate.LoadProjection(ctx, conn, table)
+	}
+	return n, err
 }
 
 // splitTuple sets n.values, and returns the hash of the key. isValid is false if tuple lacks a column or a value of the key.
@@ -67,7 +75,7 @@ func (n *transientNulls) splitTuple(tuple change.Tuple) (hash uint64, isValid bo
 
 // observeChange returns false if no NULL of the table may be replaced.
 func (n *transientNulls) observeChange(c *change.Change) bool {
-	if c.Layout != n.layout {
+	if c = n.projection.Apply(c); c.Layout != n.layout {
 		return false
 	}
 	if oldKey, hasOldKey := n.splitTuple(c.Old); hasOldKey {
@@ -88,14 +96,20 @@ func (n *transientNulls) observeChange(c *change.Change) bool {
 	return len(n.violatingKeys) <= maxTransientNullRows
 }
 
-func (n *transientNulls) replaceNulls(tuple change.Tuple) change.Tuple {
-	if _, isValid := n.splitTuple(tuple); !isValid {
-		return tuple
-	}
-	for _, index := range n.notNullIndexes {
-		if n.values[index].IsNull() && n.substitutes[index] != nil {
-			n.values[index] = n.substitutes[index]
+// replaceNulls returns the new tuple of a change that observeChange has accepted. It keeps generated values, so a substitute for one of their inputs causes a copy.
+func (n *transientNulls) replaceNulls(c *change.Change) change.Tuple {
+	hasGenerated := c.Layout != n.layout
+	n.values, _ = c.New.Split(n.values[:0]) // observeChange has validated the tuple.
+	substitutes := n.substitutes
+	for index, value := range n.values {
+		if len(substitutes) == 0 {
+			break
+		} else if hasGenerated && n.projection.IsGenerated[index] {
+			continue
+		} else if value.IsNull() && substitutes[0] != nil {
+			n.values[index] = substitutes[0]
 		}
+		substitutes = substitutes[1:]
 	}
 	return change.Tuple(slices.Concat(n.values...))
 }
@@ -142,7 +156,7 @@ func replaceTransientNulls(blocks iter.Seq2[backlog.Block, error], found map[cha
 			if err == nil {
 				block.Changes, err = rewriteChanges(block.Changes, func(c *change.Change) error {
 					if nulls := found[c.Table]; nulls != nil {
-						c.New = nulls.replaceNulls(c.New)
+						c.New = nulls.replaceNulls(c)
 					}
 					return nil
 				})

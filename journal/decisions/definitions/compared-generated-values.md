@@ -31,6 +31,7 @@ Version 14 has no staging publications, so its WAL source sends none either. The
 |---|---|---|
 | One publication | Beside an open transaction with such a table, every other new one was unreadable. | Four. Sending the values from all staging publications would slow the first load of each `tsvector`; an ordinary one until a later move would leave rows uncompared. |
 | Two open transactions add such a column, without a superuser | The second could not leave publication `slipstream`, so its capture failed and all replicas seeded. | The table stays published, and each command refuses it until a relay has moved it. With only the first command's refusal, `CREATE INDEX` ended it. |
+| A catch-up knew only the layout without generated values | `ADD COLUMN` repeated a running copy, and a backfill before `SET NOT NULL` caused one. | It revises both layouts. |
 | Only C functions counted | `ST_Buffer(geometry, float8, integer)` is an SQL function around GEOS. | Every member of an extension counts. |
 | One column of an undecodable type | The table was sent without any generated value, and a redefined UTC gave wrong rows. | The marker above. |
 
