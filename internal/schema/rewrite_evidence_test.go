@@ -7,6 +7,13 @@ import (
 
 const addMissingValueSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT; GRANT UPDATE (a) ON t TO PUBLIC"
 
+// runOnWALSource runs check while the primary's slots show that every relay uses the WAL source.
+func (p *pair) runOnWALSource(check func()) {
+	p.exec("SELECT pg_create_physical_replication_slot('slipstream_wal')")
+	check()
+	p.exec("SELECT pg_drop_replication_slot('slipstream_wal')")
+}
+
 func TestCommandFindsAConversionOfAMissingValue(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, rewriteFixture+"; CREATE ROLE other")
@@ -19,6 +26,13 @@ func TestCommandFindsAConversionOfAMissingValue(t *testing.T) {
 		checkConversion(sql)
 		p.checkCopiedTables(addMissingValueSQL)
 		p.checkCopiedTables("SET LOCAL slipstream.is_scan = on;"+conversionSQL+"; SET LOCAL slipstream.is_scan = off;"+sql, "t")
+		p.runOnWALSource(func() {
+			p.checkCopiedTables(addMissingValueSQL)
+			p.exec("VACUUM FULL t")
+			p.checkCopiedTables(sql)
+			p.checkCopiedTables(addMissingValueSQL)
+			p.checkCopiedTables("CLUSTER t USING t_pkey;" + sql)
+		})
 	}
 	checkConversion("ALTER TABLE t OWNER TO other")
 }
@@ -35,12 +49,22 @@ func TestAuditDuringOpenCommandTellsAConversionFromVacuumFull(t *testing.T) {
 		p.checkCopiedTables("SELECT -- after "+endSQL, expected...)
 	}
 	for _, endSQL := range []string{"COMMIT", "ROLLBACK"} {
+		p.runOnWALSource(func() {
+			p.checkCopiedTables(addMissingValueSQL)
+			p.exec("VACUUM FULL t")
+			checkOpenCommand(endSQL)
+		})
 		p.checkCopiedTables(addMissingValueSQL)
 		p.execWithoutTriggers(conversionSQL)
 		checkOpenCommand(endSQL, "t")
 	}
-	p.checkCopiedTables("ALTER TABLE t ADD note text")
-	p.checkCopiedTables(addMissingValueSQL)
+	p.runOnWALSource(func() {
+		p.checkCopiedTables(addMissingValueSQL)
+		p.checkCopiedTables("ALTER TABLE t ADD note text")
+		p.exec("VACUUM FULL t")
+		checkOpenCommand("COMMIT")
+	})
+	p.checkCopiedTables(addMissingValueSQL) // The table now has a TOAST table, which shows a conversion on either source.
 	p.exec("VACUUM FULL t")
 	checkOpenCommand("COMMIT")
 }
@@ -85,9 +109,7 @@ func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopyOnTheWALSource(t *test
 			p.checkCopiedTables("SELECT -- after "+strings.Join(commands, "; "), expected...)
 		}
 		convert := func() { p.execWithoutTriggers("ALTER TABLE parent ALTER a TYPE int USING a + 1") }
-		p.exec("SELECT pg_create_physical_replication_slot('slipstream_wal')")
-		checkCommands(func() { p.exec("VACUUM FULL parent") })
-		p.exec("SELECT pg_drop_replication_slot('slipstream_wal')")
+		p.runOnWALSource(func() { checkCommands(func() { p.exec("VACUUM FULL parent") }) })
 		checkCommands(convert, "t")
 		checkCommands(func() { convert(); p.exec("VACUUM FULL parent") }, "t")
 		checkCommands(func() { p.exec("VACUUM FULL parent"); convert() }, "t")
