@@ -2,14 +2,22 @@ package seed
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
+	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/seed/scan"
 )
 
 func TestRestoreShortensEachFork(t *testing.T) {
@@ -59,4 +67,38 @@ func TestSeedThatCannotFitFailsBeforeItsFirstRow(t *testing.T) {
 	pgtest.Exec(t, f.conn, "DELETE FROM large WHERE id % 10 > 0")
 	pgtest.Exec(t, f.conn, "ANALYZE large")
 	f.runSeed(t)
+}
+
+func TestLaterPieceWritesOnlyNewPagesAndNoWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "", nil)
+	connect := func(ctx context.Context) (*pgx.Conn, error) { return connectStore(ctx, f.config, "postgres") }
+	store, err := connect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer primary.Close(store)
+	pgtest.Exec(t, store, "CREATE TABLE public.item (id int, document text); ALTER TABLE public.item ALTER document SET STORAGE EXTERNAL")
+	const documentBytes = 4 << 20
+	table := &tableLoad{Table: &scan.Table{Table: tablestate.Table{StoreOID: pgtest.QueryValue[uint32](t, store, "SELECT 'public.item'::regclass::oid")}}}
+	table.frozen = &frozenWriter{connect: connect, tableName: "public.item", storeOID: table.StoreOID}
+	l := &loader{config: Config{DataDirectory: f.store.DataDirectory()}, recorder: &recorder{pending: map[change.TableID]copyRecord{}}}
+	writePiece := func(id int) []fileEnd {
+		if _, err := table.frozen.copyRows(t.Context(), strings.NewReader(fmt.Sprint(id, "\t", strings.Repeat("x", documentBytes), "\n")), "public.item", false); err != nil {
+			t.Fatal(err)
+		}
+		if err := l.endPiece(t.Context(), table); err != nil {
+			t.Fatal(err)
+		}
+		return l.recorder.pending[table.ID].FileEnds
+	}
+	firstEnds := writePiece(1)
+	walStart := pgtest.QueryValue[string](t, store, "SELECT pg_current_wal_insert_lsn()::text")
+	writePiece(2)
+	if walBytes := pgtest.QueryValue[int64](t, store, "SELECT pg_current_wal_insert_lsn() - $1::text::pg_lsn", walStart); walBytes > documentBytes/4 {
+		t.Errorf("the later piece has written %d bytes of WAL", walBytes)
+	}
+	if block := pgtest.QueryValue[int64](t, store, "SELECT (ctid::text::point)[0]::int8 FROM public.item WHERE id = 2 AND length(document) = $1", documentBytes); block < firstEnds[0].PageCount {
+		t.Errorf("the later piece has written block %d, but the earlier one has recorded %d blocks", block, firstEnds[0].PageCount)
+	}
 }
