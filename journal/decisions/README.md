@@ -110,6 +110,7 @@
 - [Cloning a peer's files in rounds](seeding/clone.md)
 - [A table's snapshot without a slot](seeding/copy-snapshot.md)
 - [A lost disk beside a long transaction](seeding/lost-disk.md)
+- [Seeds and table copies that resume](seeding/resumable-copies.md)
 - [Seeding and table copies](seeding/seeding.md)
 - [Comparing a replica with the primary at one position](seeding/verify.md)
 

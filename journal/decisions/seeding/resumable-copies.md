@@ -1,0 +1,69 @@
+# Seeds and table copies that resume
+
+## Problem
+
+A seed was all or nothing. One that was killed at 87% of a 1.9 GB table started again at zero, and so did one whose source or relay had failed. Its one snapshot would last 55 minutes at 1 TB, and holds back the primary's vacuum meanwhile.
+Both have one cause: after a crash the snapshot is gone, so rows have to come from several. `internal/seed/doc.go` has the invariants of the result.
+
+## Ranges of one table from different snapshots
+
+Only the chosen option was built. The others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Ranges of keys, each with its position, and a filter on the log | It would survive a change of source. But a key that does not follow the physical order, such as a UUID, costs a random read for each row, and the filter would need PostgreSQL's collations in Go. |
+| Ranges of blocks, and an idempotent replay of the log | Wrong. A row that moves from an uncopied block to a copied one is in neither snapshot's ranges, and the log lacks its unchanged TOAST values. |
+| Ranges of blocks, without the rows whose `xmin` the first snapshot does not see | SQL cannot tell a subtransaction's parent, nor a frozen row whose raw `xmin` has wrapped into the window. |
+| Ranges of blocks; delete each key that the log has between two snapshots, and read it again from the source | Chosen. Only keys are taken from the log, so a surplus is harmless: aborted and open transactions need no treatment. |
+
+The price: a keyless table that is written cannot be repaired, and blocks mean nothing on another server. A peer that has restarted may have applied commits again, into other blocks, so its start time is part of a table's version.
+
+**Wrong guess:** that one repair after a seed's last range suffices, because the table has no index and each deletion reads all of it. At 40,000 changes a second for four hours, that repair would look up 576M keys in one snapshot.
+Each snapshot now repairs into indexed side tables, and one merge without a snapshot follows. At 2,000 updates a second, 13,447 keys took 0.4 s.
+
+## Tables from different snapshots
+
+| Option | Verdict |
+|---|---|
+| Definitions first, then every table by the live table copy | It writes WAL and maintains indexes, and the replica would count as ready without its largest tables. |
+| Repair every table to the last snapshot | The definitions would still be the first snapshot's, and keyless tables could not follow. |
+| A catch-up for each position | Each reads the log again, on a second engine, after the replica has begun to serve. |
+| The main engine starts at the first position, ignores a later table, and makes it ready at its position | Chosen. The engine's generations already say whether DDL has affected an ignored table, so the seed compares no definitions. |
+
+A comparison of enum labels at the join was built and deleted: the generation covers it. But a renamed label gave every table in `copying` a new generation, so that was narrowed for these tables.
+
+**A livelock** in the first version, which ran the whole loader again for each snapshot: a table that failed on every snapshot used up each one's time. It also made each snapshot wait for the previous one's index builds.
+One loader now spans the snapshots, and passes on only the paused tables.
+
+## Durability without WAL
+
+`COPY FREEZE` without WAL needs the transaction that has truncated the table, so a table was one transaction.
+
+| Option | Verdict |
+|---|---|
+| Ordinary `COPY` after the first commit | That is the design that [wrote 3.6 times the bytes](seeding.md#writing-each-page-once). |
+| Keep the transaction, and recover its file after a crash | An abort truncates the file, hard links included. |
+| A staging table for each piece, concatenated later | Checksums and `ctid`s contain block numbers, and TOAST pointers the table. |
+| `TRUNCATE`, point `pg_class` at the old files, `COPY FREEZE`, `ROLLBACK` | Chosen. Frozen rows are visible although their transaction has aborted. A checkpoint in the background makes them durable, and a resumed seed cuts the files to the recorded lengths. |
+
+An empty page after each piece keeps the next one from rewriting a recorded page without WAL. The crash tests passed without it, because a killed store loses that buffer, so a test of the pages checks it.
+The TOAST index cannot be cut, and is rebuilt after a crash. This design still has one writer for each table.
+
+## Measurements
+
+PostgreSQL 18, a table with three indexes, the replica on 3 cores of a machine with a load average of 36 to 65. Seconds from the start of the process to `/readyz`, run alternately.
+
+| Test | Before | After |
+|---|---|---|
+| Seed of 0.48 GB | 9.9; 11.4; 10.8 | 12.0; 11.7; 10.2 |
+| Seed of 1.9 GB | 23.2; 21.4; 23.4; 25.3; 25.0; 19.9 | 22.9; 22.7; 27.9; 26.8; 25.9; 21.2 |
+| The last three with the new program, but without records | | 24.7; 22.8; 22.6 |
+| A kill of the replica and its store at 87% of the rows: resumed at; ready after | 0%; 25.3 | 40%; 18.0 |
+| The same at 2,000 updates a second, once a record follows its piece at once | | 77%; 22.9 |
+| At that load; the new program with a snapshot every 2 s | 26.6 | 32.1 |
+| `resync` of 0.48 GB, now with the secondary indexes built afterwards | 16.0; 13.9; 15.5 | 7.7; 6.5; 9.9 |
+
+An uninterrupted seed took about 6% longer in the mean, which is less than the spread of either series. Each piece ends with a wait for the running ranges and a new connection, every 4 s.
+
+**For 5 TB**, by extrapolation from 20 s of copying for 8.3 GB: 3.3 hours, 40 snapshots and 3,000 pieces. A crash costs a piece, its checkpoint, and a repair of the keys that were written since the last snapshot.
+These steps still read a whole table in one transaction: an index build, the merge, the rebuild of the TOAST index, and the check of generated values and type modifiers. In a table copy, that check holds the snapshot.
