@@ -121,6 +121,23 @@ func TestCloneWithoutUsableProgressComparesItsBlocks(t *testing.T) {
 	}
 }
 
+func TestOutageOfThePrimaryDoesNotEndTheWaitForAStaleSource(t *testing.T) {
+	t.Parallel()
+	f, directory := newFixture(t), t.TempDir()
+	f.fetchOneRound(directory)
+	f.isStale.Store(true)
+	var receiver *Receiver
+	receiver = newReceiver(directory, f.address, testToken, sync.OnceValue(func() error {
+		time.Sleep(receiver.config.minSourceWait + peerRetryDelay) // No relay accepts a hold during an outage.
+		f.isStale.Store(false)
+		return nil
+	}))
+	receiver.config.minSourceWait, receiver.progress.Duration = 2*time.Second, 0
+	if _, err := receiver.Fetch(testsupport.NewContext(t)); err != nil {
+		t.Errorf("Fetch returned %v after the outage", err)
+	}
+}
+
 func overwritePage(path string, pageNumber int64, value byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {

@@ -48,6 +48,7 @@ type fixture struct {
 	stop    func() error
 	// blockCount counts the blocks that the source has read.
 	blockCount, maxWALBytes atomic.Int64
+	isStale                 atomic.Bool
 
 	// mutex guards the rest, and is held while beforeBlock runs.
 	mutex       sync.Mutex
@@ -102,7 +103,12 @@ func (f *fixture) start() {
 		result <- f.source.Run(ctx, conn, SourceStore{
 			Server: f.server.Server, Database: "postgres", Guard: f.guard, GetMaxWALBytes: f.maxWALBytes.Load,
 			IsCheckpointCostly: func() bool { return false },
-			Describe:           func(context.Context, *pgx.Conn) (Profile, error) { return Profile{}, nil },
+			Describe: func(context.Context, *pgx.Conn) (Profile, error) {
+				if f.isStale.Load() {
+					return Profile{}, errors.New("it is stale")
+				}
+				return Profile{}, nil
+			},
 			WaitUntilCommitted: func(ctx context.Context, _ change.Position) error {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()

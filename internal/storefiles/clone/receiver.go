@@ -52,13 +52,13 @@ type Config struct {
 	AdmitSource func(ctx context.Context, source Profile, totalBytes int64) error
 	// TakeOldFiles is called before the first write. It may move an earlier data directory to destination.
 	TakeOldFiles func(destination string) error
-	// HoldLog is called before a round can end. It returns the position that the clone has to reach, from which the relays keep their logs.
+	// HoldLog waits until a relay follows the primary. It returns the position that the clone has to reach, from which the relays keep their logs.
 	HoldLog func(context.Context) (change.Position, error)
 	Logger  *slog.Logger
 
 	// These replace the constants of the same names in tests.
-	savePeriod       time.Duration
-	maxFinalWALBytes int64
+	savePeriod, minSourceWait time.Duration
+	maxFinalWALBytes          int64
 }
 
 // Receiver fetches a clone. Only GetStatus may be called concurrently.
@@ -87,6 +87,7 @@ type Receiver struct {
 // NewReceiver continues the clone in config.Directory, if there is one.
 func NewReceiver(config Config) *Receiver {
 	config.savePeriod, config.maxFinalWALBytes = cmp.Or(config.savePeriod, savePeriod), cmp.Or(config.maxFinalWALBytes, maxFinalWALBytes)
+	config.minSourceWait = cmp.Or(config.minSourceWait, minSourceWait)
 	r := &Receiver{config: config, progress: newProgress(), failures: map[string]*refusal{}, interruptionTime: time.Now(),
 		leastMissingBytes: math.MaxInt64}
 	r.status.Phase = "looking for a peer"
@@ -178,6 +179,14 @@ func (r *Receiver) Fetch(ctx context.Context) (Profile, error) {
 // tryPeers asks each peer at most once, in random order, and reports whether a later call can succeed.
 // A source serves one clone at a time and each clone becomes a source, so a fleet doubles in each step.
 func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
+	if failure := r.failures[r.progress.Peer]; failure != nil && failure.Code == refusedForNow {
+		// In an outage of the primary or the relays every source is stale, and no other seed could begin. That time does not count.
+		startTime := time.Now()
+		if _, err := r.config.HoldLog(ctx); err != nil {
+			return false, err
+		}
+		r.interruptionTime = r.interruptionTime.Add(time.Since(startTime))
+	}
 	peers := r.config.ListPeers(ctx)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if r.progress.Peer != "" {
@@ -198,7 +207,7 @@ func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
 			r.SetPhase("waiting for a peer that serves no other clone")
 		}
 		// Another source would make the receiver read all its files again.
-		isAwaited := time.Since(r.interruptionTime) < min(max(r.progress.Duration, minSourceWait), slotExpiry)
+		isAwaited := time.Since(r.interruptionTime) < min(max(r.progress.Duration, r.config.minSourceWait), slotExpiry)
 		if peer == r.progress.Peer && failure.Code != refusedForGood && isAwaited {
 			r.SetPhase("waiting for the peer: " + failure.Message)
 			return true, nil
