@@ -51,8 +51,8 @@ func newReplicaCommand() *cobra.Command {
 	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	addMediumFlags(flags, &config.Medium)
-	addChoiceFlag(flags, &config.SeedMethod, "seed-method", []string{replica.SeedAuto, replica.SeedLogical},
-		"auto clones a peer's files if it can; logical always copies rows and builds the indexes")
+	addChoiceFlag(flags, &config.SeedMethod, "seed-method", []string{replica.SeedAuto, replica.SeedLogical, replica.SeedPrimary},
+		"auto clones a peer's files if it can; logical always copies rows and builds the indexes; primary does so only from the primary")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
 	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")
 	flags.StringArrayVar(&config.Schema.ReplicaIndexes, "replica-index", nil, "CREATE INDEX `statement` for an index that only this replica has (repeatable)")

@@ -29,6 +29,8 @@ const (
 	SeedAuto = "auto"
 	// SeedLogical copies the rows of a peer or of the primary, and builds the indexes.
 	SeedLogical = "logical"
+	// SeedPrimary is SeedLogical without peers.
+	SeedPrimary = "primary"
 )
 
 const (
@@ -56,7 +58,7 @@ func (s *supervisor) cloneStore(ctx context.Context) (isCloned bool, _ error) {
 		return false, err
 	}
 	receiver := clone.NewReceiver(config)
-	if s.config.SeedMethod == SeedLogical {
+	if s.config.SeedMethod == SeedLogical || s.mustSeedFromPrimary() {
 		return false, receiver.Discard()
 	}
 	s.cloneReceiver.Store(receiver)
@@ -126,7 +128,7 @@ func (s *supervisor) newCloneConfig(ctx context.Context) (clone.Config, error) {
 				firstPeers = nil
 				return peers
 			}
-			return s.listPeers(ctx, history)
+			return s.listPeers(ctx, s.hold.History) // A failover changes it.
 		},
 		AdmitSource: func(ctx context.Context, source clone.Profile, totalBytes int64) error {
 			if err := checkSameDatabase(source.History, history); err != nil || totalBytes < minProbedCloneBytes {
@@ -152,10 +154,7 @@ func (s *supervisor) holdLogForClone(ctx context.Context) (change.Position, erro
 	s.hold = hold
 	s.retainer.SetPosition(hold.CompleteFrom)
 	s.relaySource.record(hold.IsSourceWAL)
-	if hold.History == s.history {
-		return max(hold.CompleteFrom, s.reportedPosition), nil
-	}
-	return hold.CompleteFrom, nil
+	return s.getMinimumSeedPosition(hold), nil
 }
 
 // probeLibraries compares source's libraries with those of an empty store.

@@ -90,6 +90,12 @@ func (s *supervisor) countApplyFailure(err error) bool {
 	return failureCount >= maxApplyAttempts
 }
 
+// provesWrongRow reports whether err means that a table of the store lacks a row of the primary, or has a surplus one.
+func provesWrongRow(err error) bool {
+	rejected, isRejected := schema.AsRejectedRow(err)
+	return errors.Is(err, rowset.ErrMismatch) || isRejected && rejected.IsDuplicateKey()
+}
+
 // recordRejectedRow reports whether err is a failure of one table that the next run of apply resolves, or may not have.
 // Rows that differ from the primary's in a second table are evidence against the whole store. Readers continue meanwhile.
 func (s *supervisor) recordRejectedRow(err error) bool {
@@ -105,7 +111,7 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 		s.recordRepair(err)
 		return true
 	}
-	isDivergence := errors.Is(err, rowset.ErrMismatch) || rejected.IsDuplicateKey()
+	isDivergence := provesWrongRow(err)
 	if isDivergence {
 		state.divergedTable = cmp.Or(state.divergedTable, rejected.Table)
 	}

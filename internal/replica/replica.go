@@ -78,7 +78,7 @@ type Config struct {
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Medium        storefiles.Config
-	// SeedMethod is SeedAuto or SeedLogical.
+	// SeedMethod is SeedAuto, SeedLogical or SeedPrimary.
 	SeedMethod string
 	Schema     schema.Options
 	Logger     *slog.Logger

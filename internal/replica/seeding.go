@@ -105,10 +105,8 @@ func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result
 	}
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 
-	config.ListPeers = func(ctx context.Context) []string { return s.listPeers(ctx, hold.History) }
-	config.MinimumPosition = hold.CompleteFrom
-	if hold.History == s.history {
-		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)
+	if config.MinimumPosition = s.getMinimumSeedPosition(hold); !s.mustSeedFromPrimary() {
+		config.ListPeers = func(ctx context.Context) []string { return s.listPeers(ctx, hold.History) }
 	}
 	headroom := fillfactor.NewHeadroom()
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics seed.TableStatistics) error {
@@ -160,6 +158,9 @@ func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result
 
 func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 	if err := s.medium.SaveSeed(ctx, result.Database, result.History, result.Position); err != nil {
+		return err
+	}
+	if err := s.removeStateFiles(s.getDivergencePath()); err != nil {
 		return err
 	}
 	return datadir.WriteJSON(s.getSeedStatePath(), seedState{

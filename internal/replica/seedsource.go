@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/seed/scan"
 )
 
@@ -47,6 +50,35 @@ func (s *supervisor) checkSeedSource(ctx context.Context) error {
 		return fmt.Errorf("compare the relay's database with that of --primary: %w", err)
 	}
 	return checkSameDatabase(history, hold.History)
+}
+
+func (n *node) getDivergencePath() string { return filepath.Join(n.directory, "diverged") }
+
+// recordDivergence makes mustSeedFromPrimary hold in a later process too, if cause, the reason for a seed, proves a wrong row.
+func (n *node) recordDivergence(cause error) {
+	if !provesWrongRow(cause) {
+		return
+	}
+	if err := datadir.WriteFile(n.getDivergencePath(), nil); err != nil {
+		n.logger.Warn("after a restart, the seed could copy wrong rows from a peer", "error", err)
+	}
+}
+
+// mustSeedFromPrimary is true after wrong rows. A peer can have the same ones, because stores are copied from each other.
+func (s *supervisor) mustSeedFromPrimary() bool {
+	_, err := os.Stat(s.getDivergencePath())
+	return s.config.SeedMethod == SeedPrimary || provesWrongRow(s.seedCause) || err == nil
+}
+
+// getMinimumSeedPosition returns the position that the source of a seed has to reach.
+func (s *supervisor) getMinimumSeedPosition(hold *relay.RetentionHold) change.Position {
+	switch {
+	case hold.History != s.history:
+		return hold.CompleteFrom
+	case errors.Is(s.seedCause, description.ErrReseed): // A copy of a peer that precedes the failed commit would fail there too.
+		return max(hold.Position, s.reportedPosition)
+	}
+	return max(hold.CompleteFrom, s.reportedPosition)
 }
 
 func checkSameDatabase(source, relayed change.History) error {

@@ -203,6 +203,7 @@ func (s *supervisor) requireSeed(cause error) {
 	if !s.awaitsSeedTurn {
 		s.withdraw(admin.ReplicaSeeding, cause.Error())
 	}
+	s.recordDivergence(cause)
 	_ = s.discardSeed() // seedStore repeats it.
 }
 

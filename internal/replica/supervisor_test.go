@@ -7,8 +7,21 @@ import (
 	"testing"
 	"time"
 
+	"slipstream/internal/change"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/watchdog"
 )
+
+func TestSeedAfterAFailedSchemaChangeNeedsASourceThatHasPassedIt(t *testing.T) {
+	hold := &relay.RetentionHold{CompleteFrom: 10, Position: 30}
+	for cause, expected := range map[error]change.Position{errUnseeded: 20, description.ErrUncaptured: 30} {
+		s := &supervisor{seedCause: cause, reportedPosition: 20}
+		if actual := s.getMinimumSeedPosition(hold); actual != expected {
+			t.Errorf("the minimum position after %q is %s, expected %s", cause, actual, expected)
+		}
+	}
+}
 
 func TestStallResetsRetryBackoff(t *testing.T) {
 	t.Parallel()
