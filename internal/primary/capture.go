@@ -22,20 +22,23 @@ type CaptureState struct {
 	Interruption error
 	// NeedsSetup is set if an object has changed. Without an Interruption, that has lost nothing.
 	NeedsSetup bool
+	// HasPreviousRelease is set if release bbbd2b3 has run the last set-up.
+	HasPreviousRelease bool
 	// GapEnd is the position at which the last interruption ended, or 0, and GapReason its cause.
 	GapEnd    change.Position
 	GapReason string
 }
 
 var readCaptureStateSQL = `
-SELECT interruption, is_modified OR EXISTS (SELECT FROM slipstream.capture_gap WHERE NOT is_repaired), coalesce(end_position, '0/0')::text, coalesce(reason, '')
+SELECT interruption, is_modified OR EXISTS (SELECT FROM slipstream.capture_gap WHERE NOT is_repaired), coalesce(end_position, '0/0')::text, coalesce(reason, ''),
+	to_regprocedure('slipstream.store_host_rules(jsonb)') IS NOT NULL
 FROM (` + capture.StateSQL() + `) state LEFT JOIN slipstream.capture_gap ON end_position IS NOT NULL`
 
 // ReadCaptureState compares the primary's objects with those that set-up has recorded.
 func ReadCaptureState(ctx context.Context, conn *pgx.Conn) (state CaptureState, err error) {
 	var reason *string
 	var gapEnd string
-	err = conn.QueryRow(ctx, readCaptureStateSQL).Scan(&reason, &state.NeedsSetup, &gapEnd, &state.GapReason)
+	err = conn.QueryRow(ctx, readCaptureStateSQL).Scan(&reason, &state.NeedsSetup, &gapEnd, &state.GapReason, &state.HasPreviousRelease)
 	state.Interruption = findInterruption(reason, err)
 	switch {
 	case err == nil:

@@ -104,3 +104,28 @@ func TestRelayIsUpgradedDuringADump(t *testing.T) {
 		}
 	})
 }
+
+func TestSetupIsRepeatedAfterThatOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: ledgerFixture})
+	conn := c.ConnectPrimary(t)
+	// Release bbbd2b3 reads pg_hba.conf only if these keys exist. It takes another value for a file without rules, which rejects every login.
+	const lacksRulesSQL = "SELECT host_rules ?& '{failure,isLost}' FROM slipstream.server_configuration"
+	if !pgtest.QueryValue[bool](t, conn, lacksRulesSQL) {
+		t.Error("the first set-up has not marked the host rules as lost")
+	}
+
+	const recordSQL = "DELETE FROM slipstream.installation RETURNING"
+	c.ExecPrimary(t, strings.Replace(setup.SetupSQL(), recordSQL, `UPDATE slipstream.server_configuration SET host_rules = '{"hash": ""}';
+		CREATE FUNCTION slipstream.store_host_rules(rules jsonb) RETURNS jsonb RETURN rules;`+recordSQL, 1))
+	pgtest.WaitUntil(t, "the relay has repeated the set-up", func() bool {
+		return pgtest.QueryValue[bool](t, conn, "SELECT to_regproc('slipstream.store_host_rules') IS NULL")
+	})
+	if !pgtest.QueryValue[bool](t, conn, lacksRulesSQL) {
+		t.Error("the upgrade has not marked the host rules as lost")
+	}
+	c.CompareTables(t)
+	if seedCount := c.GetReplicaStatus(t, 0).SeedCount; seedCount != 1 {
+		t.Errorf("the replica has seeded %d times, expected 1", seedCount)
+	}
+}

@@ -152,11 +152,13 @@ func (g *captureMonitor) runQuery(ctx context.Context, session *primary.Session,
 
 // checkObjects returns the interruption of capture, if there is one. After a harmless change of an object it repeats the set-up,
 // which revokes other roles' privileges, finds the tables that await publication, and makes the next comparisons cheap again.
+// With isSetupComplete it also does so after a restarted relay of the previous release has installed its own functions.
 // The set-up can take longer than a poll may, so it runs in the background until setupCtx ends.
-func (g *captureMonitor) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn) error {
+func (g *captureMonitor) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn, isSetupComplete bool) error {
 	wasSetupRunning := g.isSetupRunning.Load()
 	state, err := primary.ReadCaptureState(ctx, conn)
-	if err != nil || state.Interruption != nil || !state.NeedsSetup || wasSetupRunning {
+	needsSetup := state.NeedsSetup || state.HasPreviousRelease && isSetupComplete
+	if err != nil || state.Interruption != nil || !needsSetup || wasSetupRunning {
 		return cmp.Or(err, state.Interruption)
 	}
 	if restore, err := primary.FindRestore(ctx, conn); err != nil || restore != "" {

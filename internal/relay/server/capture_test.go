@@ -24,7 +24,7 @@ func TestRepeatedSetupOutlastsThePollThatStartsIt(t *testing.T) {
 	pollCtx, endPoll := context.WithCancel(t.Context())
 	defer endPoll()
 	pollConn, result := server.Open(t), make(chan error, 1)
-	go func() { result <- guard.checkObjects(pollCtx, t.Context(), pollConn) }()
+	go func() { result <- guard.checkObjects(pollCtx, t.Context(), pollConn, true) }()
 	pgtest.WaitUntil(t, "the set-up waits for its lock", func() bool {
 		return pgtest.QueryValue[bool](t, conn, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted)")
 	})

@@ -48,7 +48,7 @@ type primaryOrigin struct {
 	undecodableReason string
 	undecodableCount  int
 	// isChecked is set once preflight and set-up have run in this process.
-	isChecked  bool
+	isChecked  atomic.Bool
 	capture    *captureMonitor
 	catalogs   *catalogPoller
 	standbys   standbyMonitor
@@ -120,7 +120,7 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 	if err := setup.Setup(ctx, o.config.PrimaryDSN); err != nil {
 		return err
 	}
-	o.isChecked = true
+	o.isChecked.Store(true)
 	name, reason, err := chooseSource(ctx, o.config.Source, o.config.PrimaryDSN)
 	if err != nil {
 		return err
@@ -354,7 +354,7 @@ func (o *primaryOrigin) checkStreamedDatabase(ctx context.Context, conn *pgx.Con
 // pollPrimary captures the catalog changes that fire no event trigger, measures the slot and advances the watermark.
 func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
-	if !o.isChecked {
+	if !o.isChecked.Load() {
 		checkErr := o.checkPrimary(ctx)
 		setupErr := setup.Setup(ctx, o.config.PrimaryDSN)
 		if err := errors.Join(checkErr, setupErr); err != nil && ctx.Err() == nil {
@@ -365,7 +365,8 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 		retries.Go(func() {
 			retrySetup(ctx, o.config, setupErr)
 			completeSetup(ctx, o.config)
-			if o.isChecked = ctx.Err() == nil; o.isChecked {
+			if ctx.Err() == nil {
+				o.isChecked.Store(true)
 				o.isSetupSettled.Store(true)
 			}
 		})
@@ -383,7 +384,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 			if err := o.checkStreamedDatabase(ctx, conn, f); err != nil {
 				return err
 			}
-			if err := o.capture.checkObjects(ctx, setupCtx, conn); err != nil {
+			if err := o.capture.checkObjects(ctx, setupCtx, conn, o.isChecked.Load()); err != nil {
 				return err
 			}
 			if !isClaimed {

@@ -6,8 +6,13 @@ CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
     started_at timestamptz NOT NULL,
     loaded_at timestamptz NOT NULL,
     settings jsonb NOT NULL, -- values by lower-case name; null if a value cannot be determined
-    host_rules jsonb NOT NULL -- always empty; dropping it would wait for pg_dump
+    host_rules jsonb NOT NULL -- always get_absent_host_rules(); dropping it would wait for pg_dump
 );
+
+-- A restarted relay of release bbbd2b3 sends the stored rules. This value makes it read the file instead, and replicas keep theirs if it cannot.
+CREATE OR REPLACE FUNCTION slipstream.get_absent_host_rules() RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
+    SELECT '{"failure": "a later release has removed the stored rules", "isLost": true}'::jsonb
+$$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -182,7 +187,8 @@ BEGIN
         IF current_setting('slipstream.can_reconnect', true) = 'on' AND pg_conf_load_time() > (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) THEN
             RAISE SQLSTATE 'SS002' USING MESSAGE = 'slipstream replaces this session after a reload of the configuration';
         END IF;
-        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(), slipstream.read_server_settings(stored.settings), '{}'::jsonb);
+        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(), slipstream.read_server_settings(stored.settings),
+            slipstream.get_absent_host_rules());
     ELSIF retries_unknown AND stored.settings <> jsonb_strip_nulls(stored.settings) THEN
         present.settings := slipstream.read_server_settings(stored.settings) || jsonb_strip_nulls(stored.settings);
     END IF;

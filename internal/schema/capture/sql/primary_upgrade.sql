@@ -8,7 +8,7 @@ BEGIN
     THEN
         DROP TABLE information_schema.slipstream_host_rules CASCADE;
     END IF;
-    UPDATE slipstream.server_configuration SET host_rules = '{}' WHERE host_rules <> '{}';
+    UPDATE slipstream.server_configuration SET host_rules = slipstream.get_absent_host_rules() WHERE host_rules <> slipstream.get_absent_host_rules();
 END $$;
 
 DROP FUNCTION IF EXISTS slipstream.has_host_rules_table(), slipstream.store_host_rules(jsonb), slipstream.load_host_rules(jsonb),
