@@ -328,6 +328,7 @@
 - [DDL during a relay's upgrade made every replica seed](operations/function-language-at-upgrade.md)
 - [Two kills during its start deleted an intact store](operations/killed-store-start.md)
 - [Aggregates lost their moving-aggregate mode](operations/moving-aggregate.md)
+- [A restart of an old relay during a rolling upgrade made replicas reject every login](operations/old-relay-restarted-during-upgrade.md)
 - [preflight passed a primary that cannot work](operations/preflight-omissions.md)
 - [A locked table blocked preflight and a new relay](operations/preflight-waited-for-table-lock.md)
 - [preflight passed although relays used every slot](operations/preflight-without-free-slot.md)
