@@ -21,7 +21,9 @@ var codePatterns = []struct {
 	{lowersMessageLevel, "reset", regexp.MustCompile(`\breset\s+(all|client_min_messages)\b`)},
 	{lowersMessageLevel, "client_min_messages", regexp.MustCompile(`client_min_messages\W+(to\W+)?(debug|log|default)`)},
 	{usesMissingName, "show", regexp.MustCompile(`\bshow\s+"?slipstream"?\s*\.`)},
-	{setsUnknownSetting, "slipstream_", regexp.MustCompile(`\bslipstream_(store|gateway)"?\s*\.\s*"?\w+"?\s*(=|to\b|/\*|--)`)},
+	{setsUnknownSetting, "slipstream_", regexp.MustCompile(`\bslipstream_(store|gateway)"?\s*(\.\s*("?\w+"?\s*(=|to\b))|(\.\s*("?\w+"?\s*)?)?(/\*|--))`)},
+	// An escaped name could be such a setting.
+	{setsUnknownSetting, `u&"`, regexp.MustCompile(`(?s)\bset\b(\s|/\*.*\*/|--.*\n|local\b|session\b|"?slipstream_\w+"?\s*\.)*u&"`)},
 	{needsSuperuser, "authorization", regexp.MustCompile(`\bsession\s+authorization\b`)},
 	{needsSuperuser, "role", regexp.MustCompile(`\b(set|local|session|set_config)\W+role\W+(to\W+)?pg_`)},
 	{needsSuperuser, "load", regexp.MustCompile(commandStart + `load\s+'`)},

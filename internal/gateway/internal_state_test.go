@@ -22,6 +22,8 @@ func TestClientCannotAssignAnInternalSetting(t *testing.T) {
 		"SET slipstream_store.shows_catalogs = on", "SELECT set_config('slipstream_store.shows_catalogs', 'on', false)",
 		"SELECT set_config('Slipstream_' || 'Store.shows_catalogs', 'on', false)", "SELECT with_command()", "SELECT with_clause()",
 		"DO 'BEGIN SET slipstream_store.shows_catalogs TO on; END'", "SELECT catch('SET slipstream_' || 'store.shows_catalogs = on')",
+		"DO 'BEGIN SET slipstream_store . /**/ shows_catalogs = on; END'", "DO 'BEGIN SET slipstream_store/**/.shows_catalogs = on; END'",
+		`DO 'BEGIN SET /*;*/ SESSION U&"slipstream\005fstore".shows_catalogs = on; END'`, `DO 'BEGIN SET slipstream_store.U&"shows_catalogs" = on; END'`,
 	} {
 		client.expectInBothProtocols(sql, "!42704 I")
 		client.expect("SELECT coalesce(current_setting('slipstream_store.shows_catalogs', true), '') = ''", "t I")

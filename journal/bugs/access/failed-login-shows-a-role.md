@@ -9,6 +9,9 @@ Only an unknown role waited for the replica to catch up, and its SCRAM salt diff
 | At every login | A client that connects for each request would pay the replica's lag each time, and 1 s while the primary is down. |
 | At every login but those of an address and role that have succeeded, and at none on a replica that is over 1 s behind | Chosen. The wait never depends on the catalog. |
 
+**Cost.** On a busy machine the median first login took 27 ms and a later one 13 ms (41 roles; 38 and 22 ms through a router).
+With the relay stopped, first logins took 1 s during the first second and at most 42 ms afterwards. None failed, even with a `wait_timeout` of 1 ms.
+
 Clients behind one address can still learn which roles have logged in from it.
 
 **The salt's key** is a random comment on a function of the primary, which the database's description carries. Set-up may add no table, and whoever can read the comment can read `pg_roles`.

@@ -54,3 +54,4 @@ The guard of `pg_trigger` is moved on and off the catalog, and does not test a c
 
 It sends no query that a dump of data lacks, so it was not checked, and could lack a schema's comment or default privileges. If a dump of a whole schema has to fail, the list of types now has an enum in each schema.
 `pg_dump` queries its labels only for a definition, which causes the refusal. Supplying the comment instead would have left the other omissions. The cost is that every dump asks the primary, which one of data does not need to answer.
+A dump of data still succeeds without the primary. It took 0.4 to 0.8 s with the primary down, and 5.4 to 5.7 s with it paused, which is the connect timeout; 0.2 s before.
