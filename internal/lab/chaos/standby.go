@@ -214,6 +214,10 @@ func failOver(i *injection) error {
 // The standby's directory serves as that copy. Nodes reach it only once it has reused the lost positions.
 func restorePrimary(i *injection) error {
 	d, restored := i.deployment, i.deployment.standby.server
+	if err := d.checkpointStandbyOnTimeline(i.ctx); err != nil {
+		i.fault.Kind = ""
+		return err
+	}
 	if err := i.waitUntilStandbyIsReady(); err != nil {
 		return err
 	}
@@ -233,6 +237,26 @@ func restorePrimary(i *injection) error {
 		return err
 	}
 	return i.restartStandby(true)
+}
+
+// checkpointStandbyOnTimeline makes the standby's directory a copy of the present timeline. Crash recovery stays on that of the
+// latest restartpoint, which after a switchover is the former primary's.
+func (d *deployment) checkpointStandbyOnTimeline(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
+	defer cancel()
+	readTimeline := func(server *postgres.Server, sql string) (timeline string, err error) {
+		err = useServer(ctx, server, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql).Scan(&timeline) })
+		return timeline, err
+	}
+	return retryUntilSuccess(ctx, func() error {
+		expected, primaryErr := readTimeline(d.Primary, "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)")
+		actual, standbyErr := readTimeline(d.standby.server, "SELECT upper(lpad(to_hex(timeline_id), 8, '0')) FROM pg_control_checkpoint()")
+		if err := errors.Join(primaryErr, standbyErr); err != nil || actual == expected {
+			return err
+		}
+		return errors.Join(fmt.Errorf("the standby's latest restartpoint is on timeline %s, not %s", actual, expected),
+			execute(ctx, d.Primary, "CHECKPOINT"), execute(ctx, d.standby.server, "CHECKPOINT"))
+	})
 }
 
 func (i *injection) commitWithoutStandby(duration time.Duration) error {
