@@ -109,7 +109,7 @@ func TestScenariosReportTheirFigures(t *testing.T) {
 		"drain":             {1, []string{"relay_bookings_per_s", "replica_bookings_per_s", "relay_rebill_rows_per_s", "replica_rebill_rows_per_s"}},
 		"reads":             {1, []string{"point_percent_of_store_socket", "fetch_percent_of_primary_tcp", "min_lsn_p99_ms"}},
 		routerFaultScenario: {2, []string{"router_reads_per_s", "router_max_ms", "pgbouncer_reads_per_s", "pgbouncer_bookings_per_s"}},
-		routerCostScenario:  {2, []string{"router_1_threads_per_s", "router_4_threads_per_s", "pgbouncer_per_s"}},
+		routerCostScenario:  {2, []string{"router_1_threads_per_s", "router_4_threads_per_s", "pgbouncer_per_s", "own_write_p99_ms"}},
 		"seeding":           {3, []string{"subscription_s", "seed_from_primary_s", "seed_from_replica_s"}},
 		"cloning":           {2, []string{"base_backup_s", "clone_s", "peer_max_staleness_s"}},
 	} {

@@ -21,6 +21,8 @@ const acceptStaleSQL = "SET slipstream.max_staleness = 'off'"
 
 const nextMarkerSQL = "INSERT INTO freight.lag_marker SELECT coalesce(max(number), 0) + 1 FROM freight.lag_marker RETURNING number"
 
+const latestMarkerSQL = "SELECT coalesce(max(number), 0) FROM freight.lag_marker"
+
 // writeMarker commits the next marker and returns its number.
 func (r *run) writeMarker(ctx context.Context) (int64, error) {
 	number, err := workload.QueryValue[int64](ctx, r.writerDSN, nextMarkerSQL)
@@ -32,7 +34,7 @@ func (r *run) writeMarker(ctx context.Context) (int64, error) {
 
 func readMarker(ctx context.Context, client *session) (number int64, err error) {
 	_, err = client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT coalesce(max(number), 0) FROM freight.lag_marker").Scan(&number)
+		return conn.QueryRow(ctx, latestMarkerSQL).Scan(&number)
 	})
 	return number, err
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
@@ -18,7 +19,7 @@ import (
 )
 
 // measureRouterCost compares point queries through a router and through PgBouncer with HAProxy on an idle cluster.
-// It then measures the router's memory for idle clients.
+// It then measures reads after writes, and the router's memory for idle clients.
 func (r *run) measureRouterCost() error {
 	pooler, stopPooler, err := r.startPooler()
 	if err != nil {
@@ -63,7 +64,47 @@ func (r *run) measureRouterCost() error {
 	for _, name := range []string{endpointRouter, endpointPgBouncer} {
 		r.addFigure(name+"_added_us", 1e6/means[name+"_alone_per_s"]-1e6/means["gateway_alone_per_s"])
 	}
+	if err := r.measureReadsAfterWrites(duration); err != nil {
+		return err
+	}
 	return r.measureIdleClients()
+}
+
+// measureReadsAfterWrites times a session's read of the marker that it has just written, alone and beside bookings.
+func (r *run) measureReadsAfterWrites(duration time.Duration) error {
+	const bookingRate, maxPauseMilliseconds = 1000, 20
+	r.logger.Info("measuring reads after writes")
+	conn, err := workload.Connect(r.ctx, r.cluster.Routers[0].DSN())
+	if err != nil {
+		return err
+	}
+	defer conn.Close(r.ctx)
+	measure := func(name string) error {
+		var latencies []time.Duration
+		for deadline := time.Now().Add(duration); len(latencies) == 0 || time.Now().Before(deadline); {
+			time.Sleep(time.Duration(len(latencies)%maxPauseMilliseconds) * time.Millisecond) // The write meets each phase of a replica's batches.
+			var written, read int64
+			if err := conn.QueryRow(r.ctx, nextMarkerSQL).Scan(&written); err != nil {
+				return err
+			}
+			startedAt := time.Now()
+			if err := conn.QueryRow(r.ctx, latestMarkerSQL+" WHERE pg_is_in_recovery()").Scan(&read); err != nil {
+				return err
+			}
+			if latencies = append(latencies, time.Since(startedAt)); read != written {
+				return fmt.Errorf("%w: a session read marker %d after it wrote %d", workload.ErrWrongAnswer, read, written)
+			}
+		}
+		r.addLatencyFigures(name, summarizeDurations(latencies))
+		return nil
+	}
+	if err := measure("own_write_idle"); err != nil {
+		return err
+	}
+	stopBookings := startBackground(r.ctx, func(ctx context.Context) error {
+		return r.workload.RunBookings(ctx, r.writerDSN, workload.Bookings{Rate: bookingRate, Committed: new(atomic.Int64)})
+	})
+	return errors.Join(measure("own_write"), stopBookings())
 }
 
 func (r *run) restartRouter(threadCount int) error {
