@@ -130,3 +130,17 @@ groups:
         annotations:
           summary: "Router {{ $labels.instance }} has {{ $value | humanizePercentage }} of its --max-clients."
           action: Raise --max-clients and the limit on open files, or add a router.
+      - alert: SlipstreamRouterHasNoPrimary
+        expr: slipstream_router_primary_unreachable == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Router {{ $labels.instance }} reaches no primary, so writes fail."
+          action: Run slipstream status for the reason, and check the router's --primary.
+      - alert: SlipstreamRouterPrimaryPoolExhausted
+        expr: slipstream_router_primary_waiting_clients > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients of router {{ $labels.instance }} wait for connections to the primary."
+          action: Shorten the transactions, or raise --primary-pool-size.

@@ -135,6 +135,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	labels = nil
 	if primary := status.Primary; primary != nil {
 		send("primary_connections", "Connections to the primary.", prometheus.GaugeValue, float64(primary.Connections))
+		hasFailed := 0.0
+		if primary.Reason != "" {
+			hasFailed = 1
+		}
+		send("primary_unreachable", "1 from a login that has found no primary to the next request that reaches one.", prometheus.GaugeValue, hasFailed)
 		send("primary_waiting_clients", "Clients that wait for one of them.", prometheus.GaugeValue, float64(primary.WaitingClients))
 		send("primary_transactions_total", "Transactions that the primary has answered.", prometheus.CounterValue, float64(primary.Transactions))
 		send("fallback_reads_total", "Those of them that no replica was fresh enough for.", prometheus.CounterValue, float64(primary.FallbackReads))

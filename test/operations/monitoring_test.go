@@ -109,7 +109,7 @@ func (p *prometheus) listDashboardExpressions() (expressions []string) {
 func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "prometheus", "promtool")
-	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, RouterCount: 1,
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, RouterCount: 1, RoutesWrites: true,
 		PrimarySettings: map[string]string{"max_slot_wal_keep_size": "128MB"}})
 	relay, replica, p := c.Relays[0], c.Replicas[0], startPrometheus(t, c)
 	pgtest.WaitUntil(t, "a healthy cluster has no alert", func() bool {

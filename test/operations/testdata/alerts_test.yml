@@ -180,7 +180,7 @@ tests:
         eval_time: 61m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
 
-  - name: a router has no replica, fails requests, or is nearly full
+  - name: a router has no replica or primary, fails requests, or is nearly full
     interval: 15s
     input_series:
       - {series: 'slipstream_router_serving_replicas{instance="a"}', values: '0x60'}
@@ -191,7 +191,11 @@ tests:
       - {series: 'slipstream_router_clients{instance="b"}', values: '50x60'}
       - {series: 'slipstream_router_max_clients{instance="a"}', values: '100x60'}
       - {series: 'slipstream_router_max_clients{instance="b"}', values: '100x60'}
+      - {series: 'slipstream_router_primary_unreachable{instance="a"}', values: '1x60'}
+      - {series: 'slipstream_router_primary_unreachable{instance="b"}', values: '0x60'}
+      - {series: 'slipstream_router_primary_waiting_clients{instance="a"}', values: '1x60'}
+      - {series: 'slipstream_router_primary_waiting_clients{instance="b"}', values: '0x60'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname=~"SlipstreamRouter.*", alertstate="firing"})
         eval_time: 12m
-        exp_samples: [{labels: '{instance="a"}', value: 3}]
+        exp_samples: [{labels: '{instance="a"}', value: 5}]
