@@ -96,7 +96,8 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	preparesStatement | runsCommandDirectly | changesSettings: `dblink dblink_exec dblink_connect dblink_connect_u dblink_disconnect
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesWrite: `insert update delete merge truncate copy create alter drop grant revoke refresh analyze notify share nextval setval
-		currval lastval txid_current pg_current_xact_id`,
+		currval lastval txid_current pg_current_xact_id analyse comment label reindex cluster reassign import listen pg_notify
+		pg_logical_emit_message lo_create lo_creat lo_from_bytea lo_import lo_open lo_put lo_unlink`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
 	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,

@@ -183,7 +183,7 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 			executed.Command == statement.CommandPrepare || executed.Command == statement.CommandExecute
 	}
 	found := s.block.Load().latestEffects
-	return s.checkPrimaryEffects(found) && s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
+	return s.checkPrimaryEffects(next, found) && s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
 }
 
 // waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.

@@ -87,9 +87,7 @@ func (s *session) noteHiddenAssignments(query *statement.Statement, found statem
 		return false
 	}
 	query = s.resolveExecute(query)
-	if slices.ContainsFunc(query.Words, func(word statement.TokenHash) bool { return routines.nativeCallers[word] }) {
-		c.hasChangedSettings = true
-	}
+	c.hasChangedSettings = c.hasChangedSettings || routines.reachesNativeCode(query)
 	if found&changesSettings == 0 {
 		return !s.hasError
 	}
@@ -272,6 +270,10 @@ func (c *catalog) readRoutines(catalogRevision uint64) (routines *routineSetting
 		return err
 	})
 	return routines, err
+}
+
+func (r *routineSettings) reachesNativeCode(query *statement.Statement) bool {
+	return slices.ContainsFunc(query.Words, func(word statement.TokenHash) bool { return r.nativeCallers[word] })
 }
 
 func (r *routineSettings) addAssignments(source []byte) {

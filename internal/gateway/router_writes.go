@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
@@ -27,15 +28,21 @@ func (s *session) needsPrimary() bool {
 }
 
 // checkPrimaryEffects refuses the statements outside a transaction that would succeed here, but with another result than on the primary.
-func (s *session) checkPrimaryEffects(found statementEffects) bool {
+func (s *session) checkPrimaryEffects(query *statement.Statement, found statementEffects) bool {
 	switch {
 	case !s.router.hello.HasPrimary || s.transaction.isExplicit:
-	case found&catchesErrors != 0 && found&(namesWrite|computesSQL) != 0:
+	case found&catchesErrors != 0 && (found&(namesWrite|computesSQL) != 0 || s.mayCallNativeCode(query)):
 		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot run a statement on a replica whose exception handler could hide a refused write"))
 	case mayReadSequence(found):
 		s.fail(pgwire.NewError(pgerrcode.FeatureNotSupported, "only the primary has the exact value of a sequence"))
 	}
 	return !s.hasError
+}
+
+// mayCallNativeCode reports whether query can reach a volatile function in C, whose writes no word shows.
+func (s *session) mayCallNativeCode(query *statement.Statement) bool {
+	routines := s.loadRoutines()
+	return routines != nil && routines.reachesNativeCode(s.resolveExecute(query))
 }
 
 // waitForLineage gives the replica time to learn of a restart or a failover of the primary, after which the session has written.

@@ -31,7 +31,9 @@ type primaryServer struct {
 	access        routing.PrimaryAccess
 	routines      atomic.Pointer[routineEffects]
 	fallbackCount atomic.Uint64
-	// failure is why the latest login has failed, or nil.
+	// hasSequenceReaders is set once a client has used currval or lastval. Others are then likely to follow an INSERT with one.
+	hasSequenceReaders atomic.Bool
+	// failure is why a login has failed since the last use of a connection, or nil.
 	failure atomic.Pointer[string]
 	// roleWrites has a *routing.RoleWrites for each role name.
 	roleWrites sync.Map

@@ -60,7 +60,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
 	}
 	s.routing.NoteSentToPrimary()
-	c.backend.hasPosition, s.primary.needsAttach = false, true
+	c.backend.needsPosition, s.primary.needsAttach = c.backend.needsPosition || !span.readsNoData, true
 	if err := e.write(span.output); err != nil {
 		return err
 	}
@@ -134,7 +134,10 @@ func (s *session) noteEffects(messages []byte) {
 	if unnamed := &s.span.unnamed; !unnamed.isOnConnection && len(unnamed.current) > 0 {
 		backend.effects.AddStatements(getSourceText(string(unnamed.current)), s.getDialect())
 	}
-	s.primary.keepsConnection = s.primary.keepsConnection || backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]
+	if !s.primary.keepsConnection && (backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]) {
+		s.primary.keepsConnection = true
+		s.server.primary.hasSequenceReaders.Store(true)
+	}
 }
 
 func (b *primaryBackend) noteParsedName(name string) {
@@ -204,7 +207,10 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	s.span.isSkipping = false
 	s.span.unnamed.finishGroup()
 	var positionErr error
-	mayHaveWritten := status == 'I' && s.routing.GetPrimaryCause() == routing.CauseRequired
+	mayHaveWritten := status == 'I' && !s.span.readsNoData
+	if routines := s.server.primary.routines.Load(); routines != nil && s.routing.GetPrimaryCause() == routing.CauseFallback {
+		mayHaveWritten = mayHaveWritten && mayCallAny(&c.backend.effects, routines.volatileNames) // No replica is about to get the position.
+	}
 	readPosition := func() {
 		readAt := time.Now()
 		var point routerlink.Point
@@ -224,7 +230,7 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	if _, err := s.client.Write(output); err != nil || status != 'I' {
 		return err
 	}
-	if s.endSpan(); !readsFirst {
+	if s.endSpan(); !readsFirst && c.backend.needsPosition {
 		readPosition()
 	}
 	if isPrimaryLoss(positionErr) {

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unique"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
@@ -45,7 +47,7 @@ SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(setting, pg_catalog.g
 	UNION ALL SELECT 'statement', '', name FROM pg_catalog.pg_prepared_statement()
 	UNION ALL SELECT 'routines', ` + routineVersionSQL + `, ''
 	UNION ALL SELECT 'pin', '', '' WHERE ` + hasResourcesSQL + `
-		OR EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 2615 AND refobjid = pg_catalog.pg_my_temp_schema())
+	UNION ALL SELECT 'pin', 'temporary', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 2615 AND refobjid = pg_catalog.pg_my_temp_schema())
 ) exported(kind, name, setting) WHERE setting IS NOT NULL`
 
 // gatewaySettingNames are placeholders on the primary, from where they return to the replicas.
@@ -73,7 +75,7 @@ func (s *session) exportState() error {
 }
 
 func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
-	if !c.backend.hasPosition {
+	if c.backend.needsPosition {
 		if _, err := s.readPosition(c); err != nil {
 			return false, err
 		}
@@ -110,7 +112,8 @@ func (s *session) readFullState(c *connection) (isPinned bool, err error) {
 		decoded, _ := hex.DecodeString(row[2])
 		switch kind, name, value := row[0], row[1], string(decoded); {
 		case kind == "pin":
-			isPinned = true
+			isPinned = true // A new statement can use a temporary table, which the session may drop and create again.
+			s.primary.keepsConnection = s.primary.keepsConnection || name == "temporary" && len(c.backend.parsedNames) > 0
 		case kind == "statement":
 			statementNames[value] = true
 		case kind == "routines", statement.IsTransactionMode(name), name == "session_authorization" && value == s.pool.parameters["user"]:
@@ -205,6 +208,9 @@ func (s *session) addStatements(c *connection, rows [][]string) error {
 	}
 	for index, row := range rows {
 		name, isFromSQL, text := row[0], row[1] == "t", row[2]
+		if err := descriptions[index].err; err != nil && err.getField('C') != pgerrcode.FeatureNotSupported {
+			s.primary.keepsConnection = true // It may be valid again in a later transaction, as with a temporary table or SET LOCAL.
+		}
 		definition := routerlink.Definition{Settings: s.state.settings.Value().SelectAnalysisSettings()}
 		if isFromSQL {
 			if definition.Source = s.findPrepareCommand(name, text); definition.Source == "" {
@@ -253,9 +259,12 @@ func (s *session) setPrimaryStatement(c *connection, name string, definition rou
 		return
 	}
 	var found statement.Routing
-	if found.Add(getSourceText(definition.Source), s.getDialect()); found.Target == statement.TargetPrimary || definition.Signature == unmatchedSignature {
+	found.Add(getSourceText(definition.Source), s.getDialect())
+	needsPrimary := found.Target == statement.TargetPrimary || definition.Signature == unmatchedSignature
+	if needsPrimary {
 		s.primary.statements.setStatement(name, definition)
-	} else {
+	}
+	if !needsPrimary || s.primary.sharesStatements {
 		s.state.setStatement(name, definition)
 	}
 }

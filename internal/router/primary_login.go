@@ -41,7 +41,6 @@ func (s *session) openPrimaryConnection() (*connection, error) {
 		if err == nil {
 			// With sslmode=prefer an address has two entries, and each login has to try the one with TLS first.
 			p.hostIndex.Store(int64(slices.IndexFunc(p.hosts, func(host primaryHost) bool { return host.address == p.hosts[index].address })))
-			p.failure.Store(nil)
 			s.server.metrics.openedConnections.Inc()
 			return c, nil
 		}

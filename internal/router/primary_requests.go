@@ -89,7 +89,7 @@ func (s *session) readPosition(c *connection) (routerlink.Point, error) {
 		return routerlink.Point{}, pgwire.ErrMalformedMessage
 	}
 	point := c.backend.origin
-	point.Position, c.backend.hasPosition = change.Position(binary.BigEndian.Uint64([]byte(rows[0][0]))), true
+	point.Position, c.backend.needsPosition = change.Position(binary.BigEndian.Uint64([]byte(rows[0][0]))), false
 	s.routing.NotePrimaryPoint(point, time.Now())
 	return point, nil
 }

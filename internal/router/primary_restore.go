@@ -90,7 +90,7 @@ func (s *session) restoreStatementsOnPrimary(c *connection) error {
 	missingNames := map[routerlink.Settings][]string{}
 	for _, state := range []*sessionState{&s.state, &s.primary.statements} {
 		for name, definition := range state.statements {
-			if settings := definition.Value().Settings; !c.state.hasStatement(name) {
+			if settings := definition.Value().Settings; !c.state.hasStatement(name) && (state != &s.state || !s.primary.statements.hasStatement(name)) {
 				missingNames[settings] = append(missingNames[settings], name)
 			}
 		}

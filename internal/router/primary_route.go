@@ -16,16 +16,22 @@ import (
 func (s *session) routeRequest() error {
 	for s.routing.CanMoveToPrimary() {
 		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
+		s.span.readsNoData = found.Target == statement.TargetReplica && !found.NeedsSnapshot && len(s.span.requests) == 1 &&
+			s.span.requests[0].end == endReady
 		if found.Target == statement.TargetPrimary && s.canPrepareOnReplica() {
 			found = statement.Routing{}
 		}
 		if found.BeginsTransaction && found.Target != statement.TargetPrimary { // It could not move at its first such type.
 			s.routing.NoteUserTypes()
+			s.shareStatements()
 		}
+		fleet, now := s.server.fleet.view.Load().states, time.Now()
 		if found.Target == statement.TargetCatalog && s.getOutageStaleness() > 0 { // The primary's position would bind the later reads.
 			found.Target = statement.TargetReplica
+		} else if s.span.readsNoData && s.routing.IsDelayedOnReplicas(fleet, s.getAwaitedWriteTime(), now) {
+			found.Target = statement.TargetCatalog
 		}
-		if !s.routing.Route(found.Target, s.server.fleet.view.Load().states, time.Now()) {
+		if !s.routing.Route(found.Target, fleet, now) {
 			break
 		}
 		if err := s.exportState(); err != nil { // It can reveal the prepared statements that the request names.
@@ -36,6 +42,16 @@ func (s *session) routeRequest() error {
 		s.discardConnection()
 	}
 	return nil
+}
+
+// shareStatements precedes a transaction on a replica, which cannot move if it names a statement that only the primary has.
+func (s *session) shareStatements() {
+	if p := s.primary; !p.sharesStatements {
+		p.sharesStatements, p.needsAttach = true, true
+		for name, definition := range p.statements.statements {
+			s.state.setStatement(name, definition.Value())
+		}
+	}
 }
 
 // canPrepareOnReplica reports whether the span only prepares a new statement, and would have to wait for a connection to the primary.
@@ -58,6 +74,7 @@ func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 		found.WritingNames = routines.writingNames
 	}
 	addStatement := func(name string, isExecuted bool) {
+		found.NeedsSnapshot = found.NeedsSnapshot || s.routing.IsBoundToPrimary() // Only the primary may know the statement.
 		definition, isPrimaryOnly := p.statements.statements[name]
 		if isPrimaryOnly {
 			found.Target = statement.TargetPrimary
@@ -139,17 +156,29 @@ func (s *session) isAttachDue() bool {
 	return !latestAt.Equal(p.awaitedWriteAt)
 }
 
-// addWrites makes attach wait for the writes that the session must see. The client has not asked for a replica, so that
-// wait is as long as the one for a connection.
+// getAwaitedWriteTime returns when the role has made the latest write that the session must see, or zero.
 //
 // Many programs write on one connection and read on their next one. So a session also waits for its role's writes before its
 // login, unless it accepts stale reads by a bound of its own or by the outage policy.
+func (s *session) getAwaitedWriteTime() time.Time {
+	p := s.primary
+	if s.server.config.SharesRoleWrites {
+		_, latestAt := p.roleWrites.GetLatest()
+		return latestAt
+	} else if s.routing.HasStatedStaleness() || s.getOutageStaleness() > 0 {
+		return time.Time{}
+	}
+	return p.awaitedWriteAt
+}
+
+// addWrites makes attach wait for the writes that the session must see. The client has not asked for a replica, so that
+// wait is as long as the one for a connection.
 func (s *session) addWrites(attach *routerlink.Attach) {
 	p, config := s.primary, &s.server.config
 	if p.needsAttach = false; config.SharesRoleWrites {
 		p.awaitedWrite, p.awaitedWriteAt = p.roleWrites.GetLatest()
-	} else if s.routing.HasStatedStaleness() || s.outageStaleness > 0 {
-		p.awaitedWriteAt = time.Time{}
+	} else {
+		p.awaitedWriteAt = s.getAwaitedWriteTime()
 	}
 	if !p.awaitedWriteAt.IsZero() {
 		attach.Write, attach.WriteAge = p.awaitedWrite, max(time.Since(p.awaitedWriteAt), time.Nanosecond)
@@ -174,7 +203,9 @@ func (s *session) keepOnPrimary(name string, restored routerlink.Definition) (is
 	if restored.Source == definition.Source && (restored.Signature == 0 || routerlink.MatchSignatures(restored.Signature, definition.Signature)) {
 		return true
 	}
-	s.primary.statements.setStatement(name, definition)
+	if !s.primary.statements.hasStatement(name) {
+		s.primary.statements.setStatement(name, definition)
+	}
 	return false
 }
 

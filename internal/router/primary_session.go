@@ -28,10 +28,12 @@ type primarySession struct {
 	// held is the connection that the session has borrowed since heldSince, between two spans. last is the one that it has returned.
 	held, last *connection
 	heldSince  time.Time
-	// keepsConnection is set once the session has used currval or lastval, whose values no other connection can get.
+	// keepsConnection is set once the session has used currval or lastval, or has had a statement that no other connection could prepare.
 	keepsConnection bool
-	// statements has the prepared statements that no replica gets. Their names are not among those of the session's state.
-	statements sessionState
+	// statements has the prepared statements that only the primary runs. With sharesStatements the session's state has copies
+	// of those that a replica accepts.
+	statements       sessionState
+	sharesStatements bool
 	// refusedSettings are the latest that a replica has not accepted.
 	refusedSettings unique.Handle[routerlink.Settings]
 
@@ -58,8 +60,8 @@ type primaryBackend struct {
 	parsedNames map[string]bool
 	// digest is the result of digestSQL for the connection's recorded state, or empty.
 	digest string
-	// hasPosition is set if the owner's Seen follows its latest span.
-	hasPosition bool
+	// needsPosition is set until the owner's Seen follows its latest span that may have read or written data.
+	needsPosition bool
 }
 
 // borrowPrimary makes a connection to the primary, with the session's state, the span's. It has sent nothing of the span.
@@ -76,6 +78,7 @@ func (s *session) borrowPrimary() error {
 		if err == nil {
 			s.setConnection(p.held)
 			p.held = nil
+			s.server.primary.failure.Store(nil)
 			return nil
 		}
 		refusal, isRequired := convertError(err), s.routing.GetPrimaryCause() == routing.CauseRequired
@@ -213,7 +216,7 @@ func explainPrimaryLoss(cause error, isInSpan bool) error {
 func (s *session) waitWhileHolding() error {
 	if s.routing.HasUnexportedState() {
 		delay := exportDelay
-		if s.server.primary.route.connections.hasWaiters() && !s.routing.IsPinnedToPrimary() {
+		if s.server.primary.route.connections.hasWaiters() && !s.routing.IsPinnedToPrimary() && !s.server.primary.hasSequenceReaders.Load() {
 			delay = contendedExportDelay
 		}
 		if hasInput, err := s.waitForInput(delay); hasInput || err != nil {

@@ -80,7 +80,7 @@ func (s *session) serveRequest() error {
 func (s *session) decide(kind routing.Fault, attempt routing.Attempt) routing.Action {
 	view := s.server.fleet.view.Load()
 	attempt.IsCanceled, attempt.IsInOutage = s.isCanceled.Load(), view.isInOutage
-	attempt.HasHigherBound = s.getOutageStaleness() > s.outageStaleness
+	attempt.HasHigherBound, attempt.ReadsNoData = s.getOutageStaleness() > s.outageStaleness, s.span != nil && s.span.readsNoData
 	return s.routing.Decide(kind, attempt, view.states, &s.server.budget, time.Now())
 }
 

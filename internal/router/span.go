@@ -45,6 +45,8 @@ type span struct {
 	isSkipping, hasTruncatedGroup bool
 	// hasCommit is set while the responses that the router holds back complete a COMMIT on the primary.
 	hasCommit bool
+	// readsNoData is set if the span is one complete group that needs no snapshot, and so need not wait for a replica.
+	readsNoData bool
 	// attach has the transaction in which the span begins.
 	attach routerlink.Attach
 	// reports holds the delivered reports that change the session's state, which they do when the span ends.

@@ -34,6 +34,28 @@ func TestRoleWritesAndFallback(t *testing.T) {
 	writer.expect("COMMIT", "I")
 	reader.expect(read, "t 21 I")
 
+	// This write is on the primary only because it names a catalog.
+	f.ExecPrimary(t, "CREATE VIEW adding AS SELECT add_event('catalog')")
+	f.ExecPrimary(t, "GRANT ALL ON adding TO app")
+	f.relayLinks[0].cut()
+	writer.expect("SELECT add_event FROM adding, pg_am LIMIT 1", "1 I")
+	reader.sendQuery("SELECT count(*) FROM event")
+	other.expect(read, "t 21 I")
+	f.relayLinks[0].heal()
+	reader.expectResponse("a read after a write in a query of a catalog", "1 I")
+
+	// The router has not read the text of this write from the primary yet.
+	writer.expect("CREATE TEMP TABLE pinning ()", "I")
+	writer.expect(read, "f 21 I")
+	writer.prepare("add", "INSERT INTO event DEFAULT VALUES")
+	reader.expect(read, "t 21 I")
+	f.relayLinks[0].cut()
+	writer.expectExecution("add", "I")
+	reader.sendQuery("SELECT count(*) FROM event")
+	other.expect(read, "t 21 I")
+	f.relayLinks[0].heal()
+	reader.expectResponse("a read after a prepared write", "2 I")
+
 	f.relayLinks[0].cut()
 	f.waitForRoute(t, 0, admin.RouteStale)
 	first, second := f.connect(t, "user=other"), f.connect(t, "user=other")

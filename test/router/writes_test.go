@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -29,6 +30,11 @@ const writeFixture = `
 		'BEGIN EXECUTE ''INSERT INTO event (name) VALUES ($1)'' USING name; RETURN 1; END';
 	CREATE FUNCTION add_quietly() RETURNS int LANGUAGE plpgsql AS
 		'BEGIN RETURN add_dynamically(''quiet''); EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+	CREATE FUNCTION notify_quietly() RETURNS int LANGUAGE plpgsql AS
+		$$BEGIN PERFORM pg_notify('news', 'a'); RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END$$;
+	CREATE FUNCTION store_quietly() RETURNS int LANGUAGE plpgsql AS
+		$$BEGIN PERFORM lo_from_bytea(0, 'a'); RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END$$;
+	CREATE FUNCTION empty_table(name text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE ''TRUNCATE '' || name; RETURN 1; END';
 	CREATE FUNCTION parse_number(digits text) RETURNS int LANGUAGE plpgsql AS
 		'BEGIN RETURN digits::int; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
 	CREATE FUNCTION log_in(tenant text) RETURNS text LANGUAGE sql AS
@@ -63,6 +69,7 @@ func TestWrites(t *testing.T) {
 		namedTest{"copy", testCopyFrom},
 		namedTest{"pipelines", testWritePipelines},
 		namedTest{"shared connections", testSharedPrimaryConnections},
+		namedTest{"statements of a transaction", testStatementOutlivesItsTransaction},
 		namedTest{"interpreters", testInterpreterKeepsItsConnection},
 		namedTest{"generated sessions", testRouterAnswersLikeThePrimary},
 		namedTest{"cancel and loss", testCancelAndLossOnPrimary},
@@ -87,7 +94,9 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect("ROLLBACK", "I")
 	c.expect("SHOW transaction_isolation", "read committed I")
 	c.expect(onReplica+", add_dynamically('function')", "f 1 I")
-	c.expect("SELECT add_quietly()", "1 I")
+	for _, name := range []string{"add_quietly", "notify_quietly", "store_quietly"} {
+		c.expect("SELECT "+name+"()", "1 I")
+	}
 	c.expect(onReplica+", parse_number('x')", "t 0 I")
 	c.expect(onReplica+", value FROM unreplicated", "f 7 I")
 	c.expect(onReplica+", pg_try_advisory_xact_lock(1), xmin IS NOT NULL FROM counter", "f t t I")
@@ -106,9 +115,16 @@ func testDestinations(t *testing.T, f *fleet) {
 	f.WaitUntilCaughtUp(t)
 	f.connect(t).expect("SELECT try_update()", "1 I")
 
-	// A function whose source shows a write needs no replica.
+	// Neither a function whose source shows a write needs a replica, nor a request that reads no data.
 	f.routerLinks[0].refuse()
+	f.waitForRoute(t, 0, admin.RouteUnreachable)
 	c.expect("SELECT add_event('direct')", "1 I")
+	c.expect("SELECT empty_table('setting')", "1 I")
+	c.expect("-- ping", "I")
+	c.expect("SELECT 1", "1 I")
+	c.expect("SET app.a = 'kept'", "I")
+	f.addRoute(t, 0)
+	c.expect(onReplica+", current_setting('app.a')", "t kept I")
 }
 
 func testOwnWrites(t *testing.T, f *fleet) {
@@ -123,6 +139,7 @@ func testOwnWrites(t *testing.T, f *fleet) {
 	c.expect("SET slipstream.max_staleness = off", "I")
 	f.relayLinks[0].cut()
 	c.expect("BEGIN; UPDATE counter SET value = -1; COMMIT", "I")
+	c.expect("SET work_mem = '5MB'", "I") // It does not wait.
 	c.sendQuery("SELECT value FROM counter")
 	f.connect(t, "options=-c slipstream.max_staleness=off").expect("SELECT value FROM counter", "49 I")
 	f.relayLinks[0].heal()
@@ -196,6 +213,17 @@ func testStatementsFollowWrites(t *testing.T, f *fleet) {
 	c.prepare("", "UPDATE counter SET value = value + 1 RETURNING value")
 	c.expectExecution("later", "t 6 I")
 	c.expectExecution("", "7 I")
+
+	// A READ ONLY transaction knows the statements that write.
+	c.prepare("closed", "DELETE FROM event")
+	c.prepare("deallocated", "DELETE FROM event")
+	c.expect("BEGIN READ ONLY; "+onReplica, "t T")
+	c.send(&pgproto3.Close{ObjectType: 'S', Name: "closed"}, &pgproto3.Query{String: "DEALLOCATE deallocated"})
+	c.expectResponse("the removal of two statements", "T")
+	c.expectExecution("write", "!25006 E")
+	c.expect("ROLLBACK", "I")
+	c.prepare("closed", "DELETE FROM event")
+	c.prepare("deallocated", "DELETE FROM event")
 
 	// Another connection to the primary gets them, except the one whose result has changed.
 	f.ExecPrimary(t, "CREATE TABLE changing (value int PRIMARY KEY); GRANT ALL ON changing TO app")
@@ -363,6 +391,26 @@ func testSharedPrimaryConnections(t *testing.T, f *fleet) {
 	if status := f.GetRouterStatus(t, 0).Primary; status.Connections > 3 {
 		t.Errorf("the router has %d connections to the primary", status.Connections)
 	}
+}
+
+// testStatementOutlivesItsTransaction prepares a statement, as drivers do, that is valid only inside its transaction.
+func testStatementOutlivesItsTransaction(t *testing.T, f *fleet) {
+	const begin = "BEGIN; CREATE TEMP TABLE staged ON COMMIT DROP AS SELECT 4 AS value"
+	c, others := f.connect(t), []*client{f.connect(t), f.connect(t), f.connect(t)}
+	c.expect(begin+"; PREPARE staged AS TABLE staged; COMMIT", "I")
+	c.expect(onReplica, "t I")
+	for _, other := range others[:2] {
+		other.expect("BEGIN", "T")
+	}
+	others[2].sendQuery("BEGIN; SELECT 1")
+	pgtest.WaitUntil(t, "the last client has a connection or waits for one", func() bool {
+		status := f.GetRouterStatus(t, 0).Primary
+		return status.WaitingClients == 1 || status.Connections == 3 && pgtest.QueryValue[int](t, f.ConnectPrimary(t),
+			"SELECT count(*) FROM pg_stat_activity WHERE application_name = $1 AND state = 'idle in transaction'", c.name) == 3
+	})
+	others[0].expect("COMMIT", "I")
+	others[2].expectResponse("BEGIN", "1 T")
+	c.expect(begin+"; EXECUTE staged; COMMIT", "4 I")
 }
 
 func (f *fleet) waitUntilSleepingOnPrimary(t *testing.T, c *client) {

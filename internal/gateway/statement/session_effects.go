@@ -17,6 +17,8 @@ var (
 	// computedSetNamePattern matches a SET at the start of a command or a string, if its name is incomplete or follows a comment.
 	computedSetNamePattern = regexp.MustCompile(
 		`(?i)(?:^|['$;\n/]|\b(?:begin|then|else|loop))\s*set\b\s*(?:(?:session|local)\s+)?[\w."]*\s*(?:['$%{+|]|[^\x00-\x7f]|/\*|--|\s\.|\.\s)`)
+	// writePattern matches the keyword of a command that writes, or a string that starts with one.
+	writePattern = regexp.MustCompile(`(?i)^(?:e?'|\$\w*\$)?\s*(?:insert|update|delete|merge|truncate|create|alter|drop|refresh|analyze|notify)(?:\s|$)`)
 	// hiddenStateFunctions leave state in a backend that no catalog shows.
 	hiddenStateFunctions = makeSet("setseed dblink_connect dblink_connect_u dblink_open")
 )
@@ -44,7 +46,7 @@ type SessionEffects struct {
 	HasHiddenState bool
 	// MayAssign is set by a command that can assign a parameter for the session, or that has code of its own.
 	MayAssign bool
-	// MayWrite is set by the keyword of a command that changes rows.
+	// MayWrite is set by the keyword of a command that writes, in code or at the start of one of its strings.
 	MayWrite bool
 	// HasCopy is set by COPY, and PreparedNames has the statements of PREPARE.
 	HasCopy       bool
@@ -97,6 +99,7 @@ func (e *SessionEffects) AddCode(source string) {
 func (e *SessionEffects) addCalls(source string, depth int) {
 	const maxDepth = 4
 	for s := NewScanner(source, Dialect{}); s.current.kind != tokenEnd; e.addToken(&s) {
+		e.MayWrite = e.MayWrite || writePattern.MatchString(s.current.text)
 		if s.current.kind != tokenString || !strings.Contains(s.current.text, "(") {
 			continue
 		}
@@ -111,7 +114,6 @@ func (e *SessionEffects) addCalls(source string, depth int) {
 // addToken consumes the current token.
 func (e *SessionEffects) addToken(s *Scanner) {
 	called := s.current
-	e.MayWrite = e.MayWrite || called.isWord("insert") || called.isWord("update") || called.isWord("delete") || called.isWord("merge")
 	e.MayAssign = e.MayAssign || called.isWord("pg_settings")
 	if s.advance(); !called.isIdentifier() || !s.current.isSymbol('(') {
 		return

@@ -19,6 +19,8 @@ type Routing struct {
 	// WritingNames is an input: the lower-case names of further functions that need the primary.
 	WritingNames map[string]bool
 	Target       Target
+	// NeedsSnapshot is set unless the statements read no data and name no setting of Slipstream, so that any server can run them.
+	NeedsSnapshot bool
 	// StatementNames are those in PREPARE, EXECUTE and DEALLOCATE.
 	StatementNames []string
 	// ResetsSession is set by DISCARD and DEALLOCATE ALL.
@@ -38,6 +40,8 @@ var (
 		pg_advisory_unlock_all pg_cancel_backend pg_terminate_backend pg_reload_conf`)
 	// catalogNames return OIDs or definitions without a relation whose name starts with pg_.
 	catalogNames = makeSet("information_schema regclass to_regclass regtype to_regtype pg_get_serial_sequence")
+	// constantWords are all the words of a SELECT that reads no data.
+	constantWords = makeSet("select pg_catalog set_config true false")
 	// standbySettings have fixed values on a replica, from which drivers would take their defaults.
 	standbySettings = makeSet("transaction_isolation transaction_read_only default_transaction_read_only in_hot_standby")
 )
@@ -52,6 +56,8 @@ func (r *Routing) Add(sql string, dialect Dialect) {
 		for previous := (token{}); !s.current.endsStatement(); {
 			name := s.current
 			s.advance()
+			r.NeedsSnapshot = r.NeedsSnapshot || strings.HasPrefix(LowerASCII(strings.TrimLeft(name.text[:min(len(name.text), 16)], `'"`)), "slipstream") ||
+				first.isWord("select") && name.isIdentifier() && !constantWords[LowerASCII(name.text)]
 			switch {
 			case name.isIdentifier():
 				target = max(target, r.classifyName(previous, name, s.current, first.isWord("show")))
@@ -68,6 +74,7 @@ func (r *Routing) Add(sql string, dialect Dialect) {
 func (r *Routing) classifyCommand(s Scanner) Target {
 	start := s
 	command := s.classify()
+	r.NeedsSnapshot = r.NeedsSnapshot || command.Kind == Query || command.Kind == Begin
 	switch {
 	case command.Kind == Refused, command.Command == CommandDo, start.current.isWord("call"), command.HeldCursor != "":
 		return TargetPrimary

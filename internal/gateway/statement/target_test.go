@@ -26,6 +26,19 @@ func TestRoutingTargets(t *testing.T) {
 	}
 }
 
+func TestStatementsThatNeedNoSnapshot(t *testing.T) {
+	for sql, expected := range map[string]bool{
+		"-- ping": false, "select 1": false, "SET a.b = c; RESET ALL; ROLLBACK; DISCARD ALL": false, "SELECT set_config('a.b', $1, false)": false,
+		"SELECT f()": true, "SELECT 1 FROM t": true, "EXECUTE p": true, "BEGIN READ ONLY": true, `SET "Slipstream.max_staleness" = 0`: true,
+		"SELECT set_config('slipstream.min_lsn', $1, false)": true,
+	} {
+		var actual Routing
+		if actual.Add(sql, Dialect{}); actual.NeedsSnapshot != expected {
+			t.Errorf("%q: NeedsSnapshot is %t", sql, actual.NeedsSnapshot)
+		}
+	}
+}
+
 func TestSessionEffects(t *testing.T) {
 	for sql, expected := range map[string]string{
 		"UPDATE t SET a.b = 'set_config(x, 1, false)'":                      "",

@@ -60,7 +60,7 @@ const (
 	CauseNone Cause = iota
 	// CauseRequired is a statement or a session state that only the primary can serve.
 	CauseRequired
-	// CauseCatalog and CauseFallback return to the replicas if the primary provides no connection.
+	// CauseCatalog and CauseFallback return to the replicas if the primary provides no connection. The first includes a span that reads no data.
 	CauseCatalog
 	CauseFallback
 )
@@ -127,6 +127,18 @@ func (s *Session) hasFreshReplica(fleet Fleet) bool {
 	})
 }
 
+// IsDelayedOnReplicas reports whether no replica serves, or all are behind a write that the session must see and will not get it soon.
+// roleWriteAt is the time of such a write of another session, or zero.
+func (s *Session) IsDelayedOnReplicas(fleet Fleet, roleWriteAt, now time.Time) bool {
+	writeAt := roleWriteAt
+	if s.HasSeenPrimary() && s.SeenAt.After(writeAt) {
+		writeAt = s.SeenAt
+	}
+	return !slices.ContainsFunc(fleet, func(r Replica) bool {
+		return r.IsServing && (writeAt.IsZero() || r.Staleness <= max(now.Sub(writeAt), outageSilence))
+	})
+}
+
 // NoteSentToPrimary must precede each write of a client's request to the primary.
 func (s *Session) NoteSentToPrimary() {
 	s.span.hasReachedPrimary, s.primary.hasUnexportedState = true, true
@@ -150,7 +162,13 @@ func (s *Session) NoteMaxStaleness(maxStaleness time.Duration) { s.maxStaleness 
 
 // divertToPrimary moves a span that has got action on the replicas, if the primary may answer it instead.
 func (s *Session) divertToPrimary(fault Fault, action Action, attempt Attempt, now time.Time) bool {
-	if !s.CanMoveToPrimary() || attempt.IsCanceled || action != ActionFail && (action != ActionContinue || !fault.IsRefusal()) {
+	if !s.CanMoveToPrimary() || attempt.IsCanceled {
+		return false
+	}
+	if attempt.ReadsNoData && (fault == FaultWaiting || action == ActionFail) && s.enterPrimary(CauseCatalog, now) {
+		return true
+	}
+	if action != ActionFail && (action != ActionContinue || !fault.IsRefusal()) {
 		return false
 	}
 	if fault == FaultPrimary || fault == FaultMissing && attempt.NeedsPrimary {

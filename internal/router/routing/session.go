@@ -218,6 +218,8 @@ type Attempt struct {
 	IsCanceled bool
 	// NeedsPrimary is that of the attempt's report.
 	NeedsPrimary bool
+	// ReadsNoData is set if the span's answer is the same on any server.
+	ReadsNoData bool
 	// IsInOutage is the present result of Fleet.IsInOutage. HasHigherBound is set if the outage policy has begun to apply since the attempt.
 	IsInOutage, HasHigherBound bool
 }
