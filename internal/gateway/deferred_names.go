@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -43,8 +44,16 @@ func (s *session) canUseDeferredNames(names *snapshot.DeferredNames, words []sta
 	index, graph := names.GetIndex(buildDeferredWords).(*deferredWords), s.definitionIndex.graph
 	if effects&computesSQL != 0 {
 		return true
-	} else if !graph.canReach(words, index.all) {
-		return false
+	}
+	words = slices.Clip(words)
+	for _, word := range graph.checkedDomainWords { // A statement needs no word to use a domain inside another type.
+		if !index.all[word] { // Otherwise those types are deferred too.
+			words = append(words, word)
+		}
+	}
+	// A statement that changes settings can put any schema into its search path.
+	if canReach := graph.canReach(words, index.all); !canReach || effects&changesSettings != 0 {
+		return canReach
 	}
 	for schema, targets := range index.bySchema {
 		if graph.canReach(words, targets) && s.canUseSchema(schema, graph, words) {

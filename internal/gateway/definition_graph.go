@@ -41,6 +41,8 @@ type definitionGraph struct {
 	byWord   map[statement.TokenHash][]*definitionNode
 	byOwner  map[uint32][]*definitionNode
 	hasToken map[statement.TokenHash]bool
+	// checkedDomainWords are those of the domains with a constraint that uses another definition.
+	checkedDomainWords []statement.TokenHash
 }
 
 type definitionNode struct {
@@ -49,12 +51,15 @@ type definitionNode struct {
 }
 
 func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
-	graph := definitionGraph{map[statement.TokenHash][]*definitionNode{}, map[uint32][]*definitionNode{}, map[statement.TokenHash]bool{}}
+	graph := definitionGraph{byWord: map[statement.TokenHash][]*definitionNode{}, byOwner: map[uint32][]*definitionNode{}, hasToken: map[statement.TokenHash]bool{}}
 	for version, body := range bodies {
 		node := &definitionNode{getNameWord(version.Name), getNameToken(version.Name), body}
 		graph.hasToken[node.nameToken] = true
 		graph.byWord[node.nameWord] = append(graph.byWord[node.nameWord], node)
 		graph.byOwner[version.OwnerOID] = append(graph.byOwner[version.OwnerOID], node)
+		if body.isDomainCheck && slices.ContainsFunc(body.referencedOIDs, func(oid uint32) bool { return oid != version.OwnerOID }) {
+			graph.checkedDomainWords = append(graph.checkedDomainWords, node.nameWord)
+		}
 	}
 	return graph
 }

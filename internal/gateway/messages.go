@@ -204,6 +204,9 @@ func resolveParameterTypes(parameterTypes []byte) string {
 // textTypeOIDs holds the types of the parameters whose value is its text in both formats. 0 is an unspecified type.
 var textTypeOIDs = []uint32{0, pgtype.UnknownOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.NameOID}
 
+// objectNameTypeOIDs holds regproc, regprocedure, regclass, regtype, regnamespace and their arrays, whose input and output read the catalogs.
+var objectNameTypeOIDs = []uint32{24, 2202, 2205, 2206, 4089, 1008, 2207, 2210, 2211, 4090}
+
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
 func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTypes []byte) {
 	fields := pgwire.FieldReader{Rest: parameterTypes}
@@ -212,7 +215,9 @@ func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTy
 		if !slices.Contains(textTypeOIDs, typeOID) {
 			parsed.DiscardParameter(index + 1)
 		}
-		if typeOID >= change.FirstUserOID && s.loadDefinitionIndex() {
+		if slices.Contains(objectNameTypeOIDs, typeOID) {
+			parsed.Words = append(parsed.Words, getNameWord("regclass"))
+		} else if typeOID >= change.FirstUserOID && s.loadDefinitionIndex() {
 			parsed.ConvertToQuery()
 			if nodes := s.definitionIndex.graph.byOwner[typeOID]; len(nodes) > 0 {
 				parsed.Words = append(parsed.Words, nodes[0].nameWord)

@@ -443,20 +443,25 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 // listCatalogNamesSQL selects the built-in relations, functions and types that can show a relation's definition, the users' definitions
 // that use one of those, and what a seeding peer reads. pg_depend omits built-in objects, so it searches the stored trees.
 const listCatalogNamesSQL = `
-WITH builtin(oid, schema_oid, name) AS MATERIALIZED (
+WITH name_type AS MATERIALIZED (SELECT oid, typnamespace, typname FROM pg_type WHERE oid < 16384 AND typname ~ '^_?reg(class|type|proc|procedure|namespace)$'),
+builtin(oid, schema_oid, name) AS MATERIALIZED (
 	SELECT oid, relnamespace, relname FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname <> ALL ('{pg_settings,pg_roles,pg_user,pg_authid,
 		pg_auth_members,pg_database,pg_stat_activity,pg_stat_database,pg_stat_replication,pg_stat_wal_receiver,pg_stat_ssl,pg_timezone_names,pg_timezone_abbrevs}')
 	UNION ALL SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND provolatile <> 'i'
 		AND proname <> ALL ('{pg_has_role,pg_get_userbyid,pg_typeof,nextval,currval,setval}')
-		AND ((proargtypes::oid[] || prorettype) && '{regclass,regtype,regproc,regprocedure,regnamespace}'::regtype[]::oid[] OR 'oid'::regtype = ANY (proargtypes)
-			OR proname ~ '^(has_|pg_get_|current_schema|row_security_active|pg_input_)')
-	UNION ALL SELECT oid, typnamespace, typname FROM pg_type WHERE typname = ANY ('{regclass,regtype,regproc,regprocedure,regnamespace}') AND oid < 16384),
+		AND ((proargtypes::oid[] || prorettype) && ARRAY(SELECT oid FROM name_type) OR 'oid'::regtype = ANY (proargtypes)
+			OR proname ~ '^(has_|pg_get_|current_schema|row_security_active|pg_input_|to_regtypemod)|_to_xmlschema$')
+	UNION ALL TABLE name_type),
 definition(catalog, oid, tree) AS (
 	SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
 	UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
 	UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384),
 caller AS (SELECT catalog, array_agg(oid) AS oids FROM definition WHERE EXISTS (
-	SELECT FROM regexp_matches(tree, ':(?:relid|funcid|resulttype|consttype) ([0-9]{4,5}) ', 'g') m WHERE m[1]::oid IN (SELECT oid FROM builtin)) GROUP BY catalog)
+	SELECT FROM regexp_matches(tree, ':(?:relid|funcid|resulttype|consttype) ([0-9]{4,5}|24) ', 'g') m WHERE m[1]::oid IN (SELECT oid FROM builtin)) GROUP BY catalog
+	UNION ALL SELECT tableoid, array_agg(oid) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
+		AND coalesce(proallargtypes, proargtypes::oid[]) || prorettype && ARRAY(SELECT oid FROM name_type) GROUP BY tableoid
+	UNION ALL SELECT tableoid, array_agg(oid) FROM pg_type WHERE oid >= 16384 AND (typbasetype IN (SELECT oid FROM name_type)
+		OR typtype = 'c' AND typrelid IN (SELECT attrelid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relkind = 'c' AND atttypid IN (SELECT oid FROM name_type))) GROUP BY tableoid)
 SELECT coalesce((SELECT nspname::text FROM pg_namespace WHERE oid = schema_oid), ''), name::text FROM (
 	SELECT schema_oid, name FROM builtin UNION SELECT schema_oid, name FROM caller, slipstream.list_dependent_names(catalog, oids)
 	UNION SELECT 'slipstream'::regnamespace, unnest('{export_objects,object,table_state}'::name[])) named`

@@ -264,6 +264,7 @@
 - [A demand in a combined startup option was lost](gateway/combined-startup-options.md)
 - [Computed SQL escaped the checks by name](gateway/computed-names.md)
 - [Some DDL ended every running transaction](gateway/ddl-that-ends-all-readers.md)
+- [Statements reached deferred objects without their names](gateway/deferred-objects-without-a-name.md)
 - [A function lost its demand if no parenthesis followed an ASCII word](gateway/demand-of-non-ascii-function.md)
 - [sslnegotiation=direct failed with an obscure error](gateway/direct-tls.md)
 - [The documents contradicted each other](gateway/document-contradictions.md)

@@ -38,13 +38,20 @@ const deferralSetUpSQL = `
 	CREATE FUNCTION count_events() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM sales.event); END';
 	CREATE FUNCTION count_atomically() RETURNS bigint RETURN (SELECT count(*) FROM sales.event);
 	CREATE FUNCTION get_rate() RETURNS int STABLE RETURN 1; CREATE VIEW rate AS SELECT get_rate();
+	CREATE FUNCTION count_tenant_events(tenant text) RETURNS bigint LANGUAGE plpgsql
+		AS $$BEGIN PERFORM set_config('search_path', tenant, true); RETURN (SELECT count(*) FROM event); END$$;
+	CREATE FUNCTION format_relation(regclass) RETURNS text LANGUAGE sql AS 'SELECT $1::text';
+	CREATE DOMAIN relation_name AS regclass; CREATE TYPE relation_pair AS (relation regclass);
+	CREATE VIEW function_name AS SELECT ('new_' || 'function')::regproc::text; CREATE TABLE "user" AS SELECT 1 AS id;
+	CREATE FUNCTION is_listed(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN $1 IN (TABLE listed); END';
+	CREATE TABLE listed AS SELECT 1 AS id; CREATE DOMAIN listed_id AS int CHECK (is_listed(VALUE)); CREATE TYPE wrapper AS (id listed_id);
 	CREATE FUNCTION run_query(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'`
 
 // deferredMigrations are transactions.
 var deferredMigrations = []string{
 	"ALTER TABLE sales.event ADD added int DEFAULT 7, DROP note; UPDATE sales.event SET added = id WHERE id < 50; UPDATE other SET amount = amount + 1",
 	"CREATE TABLE sales.event_3 PARTITION OF sales.event FOR VALUES FROM (100000) TO (200000); INSERT INTO sales.event VALUES (100000, 1), (201, 1)",
-	"ALTER TABLE renamed RENAME TO new_name; DROP TABLE dropped; TRUNCATE truncated, \"Quoted Name\"",
+	"ALTER TABLE renamed RENAME TO new_name; DROP TABLE dropped; TRUNCATE truncated, \"Quoted Name\", public.user",
 	"CREATE SCHEMA role_1 AUTHORIZATION role_1; CREATE TABLE role_1.hidden AS SELECT 2 AS id; CREATE VIEW new_view AS TABLE other",
 	"CREATE TYPE mood AS ENUM ('calm'); CREATE FUNCTION new_function() RETURNS mood RETURN 'calm'::mood; CREATE TABLE created (id serial PRIMARY KEY, mood mood)",
 	"CREATE OR REPLACE FUNCTION get_rate() RETURNS int STABLE RETURN 2",
@@ -66,6 +73,9 @@ var deferredQueries = []string{
 	"COPY dropped TO STDOUT", "DO 'BEGIN PERFORM FROM dropped; END'", "DECLARE held CURSOR WITH HOLD FOR TABLE dropped", "PREPARE analyzed AS TABLE dropped",
 	"TABLE column_count", "SELECT relname FROM pg_class WHERE relname LIKE 'new%e'", "SELECT to_regclass('drop' || 'ped')",
 	"SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'creat%'", "SELECT has_table_privilege('revo' || 'ked', 'SELECT')", "SELECT current_schema",
+	"SELECT count_tenant_events('sal' || 'es')", "SELECT format_relation('drop' || 'ped')", "SELECT ('drop' || 'ped')::relation_name::text", "TABLE function_name",
+	"SELECT ('(drop' || 'ped)')::relation_pair::text", "SELECT ('{drop' || 'ped}')::_regclass::text", "TABLE public./**/user",
+	"SELECT strpos(schema_to_xmlschema('sales', true, true, '')::text, 'added') > 0",
 }
 
 var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()"}
@@ -110,6 +120,16 @@ func (e *episode) holdDeferredQueue(columnName string) (store *pgx.Conn) {
 	return store
 }
 
+func isDeferralRefusal(actual answer) bool {
+	return actual.err != nil && strings.Contains(actual.err.Error(), "still applying a large schema change")
+}
+
+func (e *episode) expectRefusal(query string, actual answer) {
+	if !isDeferralRefusal(actual) {
+		e.Errorf("%s during the deferral: %q and error %v, expected a refusal", query, actual.lines, actual.err)
+	}
+}
+
 func (e *episode) compareDuringDeferral() {
 	store := e.holdDeferredQueue("held")
 	older := e.connectFreshReader("postgres")
@@ -150,11 +170,19 @@ func (e *episode) compareDuringDeferral() {
 		compare(query, runAsLaterQuery(query))
 	}
 	for _, query := range deferredQueries {
-		if actual := runAsLaterQuery(query); actual.err == nil || !strings.Contains(actual.err.Error(), "still applying a large schema change") {
-			e.Errorf("%s during the deferral: %q and error %v, expected a refusal", query, actual.lines, actual.err)
-		}
+		e.expectRefusal(query, runAsLaterQuery(query))
 	}
+	testsupport.RequireNoError(e.T, replica.conn.Exec(e.Context(), "BEGIN; SELECT FROM other").Close())
+	const regclassOID = 2205
+	e.expectRefusal("a parameter of type regclass", newAnswer(replica.conn.ExecParams(e.Context(), "SELECT $1::text", [][]byte{[]byte("dropped")}, []uint32{regclassOID}, nil, nil).Read()))
+	testsupport.RequireNoError(e.T, replica.conn.Exec(e.Context(), "ROLLBACK").Close())
 	testsupport.RequireNoError(e.T, older.conn.Exec(e.Context(), "BEGIN; SELECT FROM other").Close())
+
+	// This comes last, because it makes every statement wait.
+	e.runControlStatement("TRUNCATE listed")
+	pgtest.WaitUntil(e.T, "the replica refuses a domain whose constraint reads a deferred table", func() bool {
+		return isDeferralRefusal(replica.runQuery(e.Context(), "SET LOCAL slipstream.max_staleness = '1h'; SET LOCAL slipstream.wait_timeout = 0; SELECT '(1)'::wrapper"))
+	})
 
 	pgtest.Exec(e.T, store, "DELETE FROM slipstream.test_hold")
 	waiting.Wait()

@@ -60,12 +60,14 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
 	var startsWholeRelation, isWholeRelation bool // They refer to the name after "* FROM" or "TABLE".
+	var hasCommentAfterPeriod bool                // Any later word may be the first one after that comment.
 	var hasSymbol [len(markedSymbols)]bool
 	var declaredTypes []TokenHash // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
 		if size == 0 {
 			if character := text[index]; character > ' ' && character != '"' {
+				hasCommentAfterPeriod = hasCommentAfterPeriod || separator == '.' && (strings.HasPrefix(text[index:], "/*") || strings.HasPrefix(text[index:], "--"))
 				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
 				isDoubleColon = strings.HasSuffix(text[:index+1], "::")
 				if symbolIndex := strings.IndexByte(markedSymbols, character); symbolIndex >= 0 && !hasSymbol[symbolIndex] {
@@ -75,7 +77,7 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 			index++
 			continue
 		}
-		if separator == '.' || index > 0 && text[index-1] == '"' {
+		if separator == '.' || hasCommentAfterPeriod || index > 0 && text[index-1] == '"' {
 			words = append(words, word.ToQuoted())
 		}
 		if separator != '.' {

@@ -61,6 +61,8 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 			// The store may end such a string elsewhere, and a U&"..." name can spell any function.
 			statement.HasEffects = true
 			statement.HidesNames = statement.HidesNames || name.kind != tokenString || statement.Command == CommandDo && name.text[0] != '$'
+		case name.kind == tokenString && statement.Command == CommandDo && s.current.kind == tokenString && s.current.offset > name.offset+len(name.text):
+			statement.HidesNames = true // A name can continue in the next string.
 		case name.isSymbol('('):
 			depth++
 		case name.isSymbol(')'):

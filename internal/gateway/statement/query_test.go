@@ -13,3 +13,12 @@ func TestOnlyAUnicodeIdentifierHidesNames(t *testing.T) {
 		}
 	}
 }
+
+func TestContinuedStringOfADoBlockHidesNames(t *testing.T) {
+	for sql, expected := range map[string]bool{"DO 'BEGIN PERFORM FROM acc'\n'ount; END'": true, "DO 'BEGIN\nPERFORM ''a''; END'": false, "SELECT 'a'\n'b'": false} {
+		scanner := NewScanner(sql, Dialect{})
+		if actual := scanner.Next().HidesNames; actual != expected {
+			t.Errorf("%s: HidesNames is %t, expected %t", sql, actual, expected)
+		}
+	}
+}
