@@ -225,7 +225,7 @@ func (n *node) openDatabase(ctx context.Context, database string) error {
 		if err := n.readerPassword.configureRole(ctx, conn); err != nil {
 			return err
 		}
-		return cmp.Or(schema.ApplyOptions(ctx, conn, n.config.Schema), n.refreshLocalTypes(ctx, conn))
+		return cmp.Or(schema.ApplyOptions(ctx, conn, n.config.Schema), n.refreshLocalTypes(ctx, conn), n.findRenumberedTables(ctx, conn))
 	}); err != nil {
 		return err
 	}
@@ -351,6 +351,9 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.unavailableTables, n.schemaProblems = unavailable, problems
+	if !slices.ContainsFunc(tables, isRenumbered) {
+		n.isCopyingRenumberedTables.Store(false)
+	}
 	return nil
 }
 

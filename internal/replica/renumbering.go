@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // renumberingError ends the set-up of a store of an earlier release, whose types are then renumbered.
@@ -66,4 +68,13 @@ func (s *supervisor) runOnExclusiveStore(ctx context.Context, database string, r
 		return err
 	}
 	return s.useDatabase(ctx, database, run)
+}
+
+func isRenumbered(table tablestate.Table) bool { return table.Cause == tablestate.CauseRenumberedTypes }
+
+// findRenumberedTables makes /readyz wait for the copies that a renumbering has requested, also in an earlier process.
+func (n *node) findRenumberedTables(ctx context.Context, conn *pgx.Conn) error {
+	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
+	n.isCopyingRenumberedTables.Store(slices.ContainsFunc(tables, isRenumbered))
+	return err
 }

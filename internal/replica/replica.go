@@ -117,6 +117,8 @@ type node struct {
 	durablePosition atomic.Uint64
 	// localTypes is nil before the store has started.
 	localTypes atomic.Pointer[schema.LocalTypes]
+	// isCopyingRenumberedTables is set before clients are admitted, and only cleared afterwards.
+	isCopyingRenumberedTables atomic.Bool
 	// estimatedRedoTime is a time.Duration.
 	estimatedRedoTime atomic.Int64
 	// engine and subscription are nil between two runs of apply.

@@ -42,10 +42,14 @@ func (n *node) checkReady(runCtx context.Context) error {
 	if runCtx.Err() != nil {
 		return errors.New("the replica is shutting down")
 	}
-	if isFresh(n.publisher.GetStatus(), n.gateway.DefaultMaxStaleness()) && n.getConnectionError() == nil {
-		return nil
+	if !isFresh(n.publisher.GetStatus(), n.gateway.DefaultMaxStaleness()) || n.getConnectionError() != nil {
+		return n.describeState()
 	}
-	return n.describeState()
+	// A rolling upgrade that went on now could make such a table unreadable on every replica.
+	if n.isCopyingRenumberedTables.Load() {
+		return errors.New("the replica is copying the tables whose values had an earlier release's OIDs of types")
+	}
+	return nil
 }
 
 // describeState returns the error for a request that the replica's present state rules out.

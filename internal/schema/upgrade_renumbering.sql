@@ -13,10 +13,15 @@ CREATE FUNCTION pg_temp.list_embedded_types(types oid[]) RETURNS text[] LANGUAGE
         WHERE typelem <> 0 OR t.typtype IN ('c', 'r', 'm'))
 $$;
 
--- Replaces the little-endian OID at byte_offset, which must be expected_oid unless that is NULL.
+-- The little-endian OID at byte_offset.
+CREATE FUNCTION pg_temp.read_oid(bytes bytea, byte_offset integer) RETURNS oid LANGUAGE sql IMMUTABLE STRICT AS $$
+    SELECT sum(get_byte(bytes, byte_offset + n)::bigint << 8 * n)::bigint::oid FROM generate_series(0, 3) n
+$$;
+
+-- Replaces the OID at byte_offset, which must be expected_oid unless that is NULL.
 CREATE FUNCTION pg_temp.map_oid_bytes(bytes bytea, byte_offset integer, expected_oid oid, map jsonb) RETURNS bytea LANGUAGE plpgsql AS $$
 DECLARE
-    old_oid oid := (SELECT sum(get_byte(bytes, byte_offset + n)::bigint << 8 * n)::bigint FROM generate_series(0, 3) n);
+    old_oid oid := pg_temp.read_oid(bytes, byte_offset);
 BEGIN
     IF old_oid <> expected_oid THEN
         RAISE 'a value has the OID % in place of that of type %', old_oid, expected_oid::regtype;
@@ -82,10 +87,13 @@ BEGIN
 END $$;
 
 -- The relations whose files can have a mapped OID, or whose indexes' files can.
+-- An index column has the storage type of its operator class, such as anyrange, so the types within its expression count too.
 CREATE FUNCTION pg_temp.list_outdated_tables(map jsonb) RETURNS SETOF oid LANGUAGE sql AS $$
-    SELECT DISTINCT coalesce(indrelid, c.oid) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid LEFT JOIN pg_index ON indexrelid = c.oid
-    WHERE relkind IN ('r', 'm', 'i') AND CASE WHEN map ? atttypid::text THEN pg_relation_size(coalesce(indrelid, c.oid)) > 0
-        AND map ?| pg_temp.list_embedded_types(ARRAY[atttypid]) END
+    SELECT DISTINCT table_oid FROM (
+        SELECT coalesce(indrelid, c.oid), atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid LEFT JOIN pg_index ON indexrelid = c.oid
+        WHERE relkind IN ('r', 'm', 'i')
+        UNION SELECT indrelid, number[1]::oid FROM pg_index, regexp_matches(indexprs::text, ':\w*typ(?:e|eid|eId) (\d{5,})', 'g') number) used(table_oid, type_oid)
+    WHERE CASE WHEN map ? type_oid::text THEN pg_relation_size(table_oid) > 0 AND map ?| pg_temp.list_embedded_types(ARRAY[type_oid]) END
 $$;
 
 -- Maps the OIDs inside the values of the catalogs. It follows the truncation of list_outdated_tables, and precedes map_references.
@@ -93,11 +101,12 @@ CREATE FUNCTION pg_temp.map_catalog_values(map jsonb) RETURNS void LANGUAGE plpg
 DECLARE
     tree record;
 BEGIN
-    DELETE FROM pg_statistic USING pg_attribute WHERE (attrelid, attnum) = (starelid, staattnum)
-        AND CASE WHEN map ? atttypid::text THEN map ?| pg_temp.list_embedded_types(ARRAY[atttypid]) END;
+    -- Only the header of an array names the type of its values: those of an index are its expression's, whatever the index stores.
     FOR slot IN 1 .. 5 LOOP
+        EXECUTE format('DELETE FROM pg_statistic WHERE CASE WHEN $1 ? %1$s::text THEN $1 ?| pg_temp.list_embedded_types(ARRAY[%1$s]) END',
+            format('pg_temp.read_oid(pg_temp.get_array_bytes(stavalues%s), 8)', slot)) USING map;
         EXECUTE format('UPDATE pg_statistic SET %1$I = pg_temp.make_array(pg_temp.map_oid_bytes(pg_temp.get_array_bytes(%1$I), 8, NULL, $1), %1$I)
-            FROM pg_attribute WHERE (attrelid, attnum) = (starelid, staattnum) AND $1 ? atttypid::text AND %1$I IS NOT NULL', 'stavalues' || slot) USING map;
+            WHERE $1 ? pg_temp.read_oid(pg_temp.get_array_bytes(%1$I), 8)::text', 'stavalues' || slot) USING map;
     END LOOP;
     UPDATE pg_statistic_ext_data SET stxdmcv = NULL, stxdexpr = NULL FROM pg_statistic_ext s WHERE s.oid = stxoid
         AND (stxexprs IS NOT NULL OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = stxrelid AND attnum = ANY (stxkeys) AND map ? atttypid::text));

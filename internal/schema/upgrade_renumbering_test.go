@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-// usedTypesSQL puts types into every kind of expression, constant and statistics. Of its tables, only tagged and spanned embed one.
+// usedTypesSQL puts types into every kind of expression, constant and statistics. Of its tables, only tagged, spanned and the index of bounded embed one.
 const usedTypesSQL = `
 	CREATE DOMAIN required AS text NOT NULL;
 	CREATE DOMAIN moods AS mood[] CHECK (VALUE <> '{sad,sad}');
@@ -21,6 +21,7 @@ const usedTypesSQL = `
 	INSERT INTO plain SELECT n, (enum_range(NULL::mood))[n % 2 + 1], n, 'Name' || n % 7, 'a=>b', 'a.b' FROM generate_series(1, 300) n;
 	CREATE INDEX ON plain (name) WHERE mood = ANY ('{glad}');
 	CREATE INDEX ON plain USING gin (tags);
+	CREATE INDEX ON plain USING gin ((tags || 'c=>d'));
 	CREATE INDEX ON plain ((path || 'c'::ltree));
 	CREATE STATISTICS plain_statistics ON mood, name FROM plain;
 	ALTER TABLE plain ENABLE ROW LEVEL SECURITY;
@@ -32,6 +33,9 @@ const usedTypesSQL = `
 	CREATE TABLE spanned (id int PRIMARY KEY, moods moods);
 	CREATE TABLE summarized (id positive PRIMARY KEY);
 	CREATE INDEX ON summarized USING brin (id int4_minmax_multi_ops);
+	CREATE TABLE bounded (mood mood PRIMARY KEY);
+	CREATE INDEX ON bounded USING gist (span_multirange(span(mood, NULL)));
+	INSERT INTO bounded VALUES ('sad'), ('glad');
 	CREATE TABLE typed OF couple (PRIMARY KEY (second));
 	INSERT INTO sad VALUES ('sad'); INSERT INTO tagged VALUES ('{sad}'); INSERT INTO spanned VALUES (1, '{glad}');
 	INSERT INTO summarized VALUES (1); INSERT INTO typed VALUES ('sad', 1);
@@ -100,7 +104,7 @@ func TestTypesOfEarlierStoreAreRenumbered(t *testing.T) {
 		t.Errorf("the store has the definitions %q, expected %q", actual, expectedDefinitions)
 	}
 	p.checkLocalTypes("type public.dropped could not get it")
-	if copied, expected := p.copyTables(), []string{"item", "part", "spanned", "tagged"}; !slices.Equal(copied, expected) {
+	if copied, expected := p.copyTables(), []string{"bounded", "item", "part", "spanned", "tagged"}; !slices.Equal(copied, expected) {
 		t.Errorf("copied the tables %q, expected %q", copied, expected)
 	}
 	p.run("CREATE DOMAIN added AS required; CREATE TABLE later (id added PRIMARY KEY, couples couple[]); INSERT INTO by_moods DEFAULT VALUES; INSERT INTO plain (id) VALUES ('new')")
@@ -109,6 +113,7 @@ func TestTypesOfEarlierStoreAreRenumbered(t *testing.T) {
 		p.checkSameResult("SELECT record_send(whole_row)::text FROM " + name + " whole_row")
 	}
 	p.checkSameResult("SELECT count(*)::text FROM plain WHERE mood = 'glad' AND name = 'name1' AND tags ? 'a' UNION ALL SELECT id::text FROM summarized WHERE id = 1")
+	p.checkSameResult("SELECT count(*)::text FROM plain WHERE tags || 'c=>d' = 'a=>b,c=>d'")
 	if values := pgtest.QueryValue[string](t, p.store, "SELECT most_common_vals::text FROM pg_stats WHERE tablename = 'plain' AND attname = 'later'"); values != "{glad}" {
 		t.Errorf("the statistics have the values %s, expected {glad}", values)
 	}

@@ -3,6 +3,7 @@ package schema
 import (
 	"testing"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -23,7 +24,17 @@ func TestStartRenumbersTheTypesOfAnEarlierStore(t *testing.T) {
 
 	testsupport.RequireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, "INSERT INTO tagged VALUES (2, '{glad}'); INSERT INTO plain VALUES ('glad')")
+	copyBlocker := c.ConnectPrimary(t)
+	pgtest.Exec(t, copyBlocker, "BEGIN; LOCK tagged")
 	testsupport.RequireNoError(t, c.Replicas[0].Start())
+	pgtest.WaitUntil(t, "the replica serves", func() bool {
+		status, err := admin.GetStatus[admin.ReplicaStatus](t.Context(), c.Replicas[0].AdminURL())
+		return err == nil && status.State == admin.ReplicaServing
+	})
+	if err := admin.CheckReady(t.Context(), c.Replicas[0].AdminURL()); err == nil {
+		t.Error("/readyz succeeds before the table tagged has been copied")
+	}
+	pgtest.Exec(t, copyBlocker, "ROLLBACK")
 	c.AwaitReady(t)
 	c.CompareTables(t)
 	if actual, expected := pgtest.QueryValue[string](t, c.ConnectReplicaWithLongWait(t, 0), valuesSQL), pgtest.QueryValue[string](t, c.ConnectPrimary(t), valuesSQL); actual != expected {

@@ -36,5 +36,8 @@ A table that is copied again is unreadable on that replica meanwhile.
 
 ## Wrong guesses
 
+- The type of an index column was taken for that of its entries and statistics. A BRIN or GiST index on an expression stores `anyrange`, and a GIN or hash index has statistics of
+  its expression's type. Queries on such indexes failed for good with `cache lookup failed for type`, which `verify` does not see. The types within the expression now count, and the statistics' own headers decide.
+- `/readyz` ignored the copies, so a rolling upgrade could make a table unreadable on every replica. It now waits for them.
 - A BRIN summary of a domain column was expected to name the domain. The index has the operator class's storage type.
 - `slipstream.local_type` has rows even in a store that assigns no OIDs. After the renumbering they named other types.
