@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -61,6 +62,9 @@ func (r *Renumbering) Run(ctx context.Context, store *pgx.Conn) (copyCount int, 
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+script.Expand(renumberingSQL)); err != nil {
 			return err
 		}
+		if err := dropAbandonedShadows(ctx, store); err != nil {
+			return err
+		}
 		var primaryMap, evictionMap json.RawMessage
 		if err := store.QueryRow(ctx, "SELECT map, pg_temp.build_eviction_map(map) FROM pg_temp.build_primary_map($1) map", r.primaryRows).Scan(&primaryMap, &evictionMap); err != nil {
 			return err
@@ -72,6 +76,19 @@ func (r *Renumbering) Run(ctx context.Context, store *pgx.Conn) (copyCount int, 
 		return err
 	})
 	return copyCount, err
+}
+
+// dropAbandonedShadows drops the shadow tables of the transactions that were open at the last stop, unless unapplied changes may install one.
+func dropAbandonedShadows(ctx context.Context, store *pgx.Conn) error {
+	names, err := ListShadows(ctx, store)
+	if len(names) == 0 {
+		return err
+	}
+	if isNeeded, err := pgclient.QueryValue[bool](ctx, store, "SELECT EXISTS (TABLE slipstream.pending) OR EXISTS (TABLE slipstream.deferred_change)"); isNeeded || err != nil {
+		return err
+	}
+	_, err = store.Exec(ctx, "DROP TABLE "+strings.Join(names, ", "))
+	return err
 }
 
 // discardOutdatedRows requests a copy of each table whose values contain an OID of evictionMap.

@@ -22,6 +22,8 @@ func TestStartRenumbersTheTypesOfAnEarlierStore(t *testing.T) {
 		t.Fatal("the store has the primary's OIDs before its restart")
 	}
 
+	// A load that is open at a stop leaves its shadow table.
+	pgtest.Exec(t, c.ConnectStore(t, 0), "CREATE TABLE pg_slipstream.shadow_1_abandoned AS TABLE public.tagged")
 	testsupport.RequireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, "INSERT INTO tagged VALUES (2, '{glad}'); INSERT INTO plain VALUES ('glad')")
 	copyBlocker := c.ConnectPrimary(t)

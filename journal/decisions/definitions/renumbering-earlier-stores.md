@@ -38,6 +38,7 @@ A table that is copied again is unreadable on that replica meanwhile.
 
 - The type of an index column was taken for that of its entries and statistics. A BRIN or GiST index on an expression stores `anyrange`, and a GIN or hash index has statistics of
   its expression's type. Queries on such indexes failed for good with `cache lookup failed for type`, which `verify` does not see. The types within the expression now count, and the statistics' own headers decide.
+- The shadow table of a load that was open at the old release's stop prevented the renumbering, because recovery drops it later. It is now dropped first, unless a pending commit may install it.
 - `/readyz` ignored the copies, so a rolling upgrade could make a table unreadable on every replica. It now waits for them.
 - A BRIN summary of a domain column was expected to name the domain. The index has the operator class's storage type.
 - `slipstream.local_type` has rows even in a store that assigns no OIDs. After the renumbering they named other types.
