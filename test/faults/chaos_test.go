@@ -29,10 +29,20 @@ func allowParallelRun(t *testing.T) {
 	}
 }
 
+// generalFaultKinds is explicit, and in a fixed order, because a seed draws other faults from any other list.
+var generalFaultKinds = []string{
+	"replica-kill", "replica-restart", "replica-pause", "replica-partition", "replica-empty-disk", "replica-old-disk", "replica-damaged-disk",
+	"store-kill", "store-pause", "backend-kill", "backend-pause", "backend-hang", "recovery-hang",
+	"relay-kill", "relay-restart", "relay-pause", "relay-partition", "relay-empty-disk", "relay-old-disk", "relay-damaged-disk", "relay-lost-slot",
+	"primary-kill", "primary-restart", "primary-pause", "primary-partition",
+	"crash-before-prepare", "crash-after-prepare", "crash-after-decision", "crash-after-commit-prepared", "crash-before-pending-commit", "crash-before-publish",
+	"crash-mid-spill", "crash-after-shadow-creation", "crash-after-table-action", "crash-before-shadow-drop", "crash-before-table-ready",
+}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	allowParallelRun(t)
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		runChaos(t, chaos.Options{Source: source, Seed: map[string]uint64{"pgoutput": 1, "wal": 2}[source], FaultCount: 10})
+		runChaos(t, chaos.Options{Source: source, Seed: map[string]uint64{"pgoutput": 1, "wal": 2}[source], FaultCount: 10, Kinds: generalFaultKinds})
 	})
 }
 
