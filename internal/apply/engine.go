@@ -22,7 +22,9 @@ const (
 	DefaultMaxWorkers      = 256
 	DefaultParallelChanges = 65_536
 	// DefaultSegmentInterval is the default of the replica, not of Config.
-	DefaultSegmentInterval = 5 * time.Second
+	DefaultSegmentInterval = 30 * time.Second
+	// hugeChanges exceeds two passes over 5M rows (journal/decisions/apply/resumable-work.md).
+	hugeChanges = 12_000_000
 
 	maxDefaultWorkersPerTransaction = 16
 	maxPendingChanges               = 32_768
@@ -153,7 +155,8 @@ func New(config Config) *Engine {
 		MaxSteps:         max(config.WorkersPerTransaction, min(2*processorCount, 2*maxDefaultWorkersPerTransaction)),
 		WorkersPerStream: cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxDefaultWorkersPerTransaction)),
 		ParallelChanges:  cmp.Or(config.ParallelChanges, DefaultParallelChanges),
-		SegmentChanges:   config.SegmentChanges, SegmentTicks: int((config.SegmentInterval + monitorPeriod - 1) / monitorPeriod), PostponesSegments: config.KeepForeignSessions,
+		SegmentChanges:   config.SegmentChanges, SegmentTicks: int((config.SegmentInterval + monitorPeriod - 1) / monitorPeriod), HugeChanges: hugeChanges,
+		PostponesSegments: config.KeepForeignSessions,
 	}
 	if config.OnBacklog != nil {
 		limits.ReplayEnd = config.ReplayEnd

@@ -88,7 +88,8 @@ func TestRestartRepeatsOneInterval(t *testing.T) {
 	t.Parallel()
 	for name, isOtherRelay := range map[string]bool{"same relay": false, "other relay": true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newRestartingScenario(t, Config{WorkersPerTransaction: 4, SegmentInterval: 100 * time.Millisecond})
+			s := newRestartingScenario(t, Config{WorkersPerTransaction: 4, SegmentInterval: 600 * time.Millisecond})
+			s.engine.runLocked(func() { s.engine.shared.HugeChanges = 0 })
 			s.setMaxDelay(100 * time.Millisecond)
 			large := s.primary.beginStream()
 			s.primary.addSchemaChange(large, createObject, 1)
@@ -108,6 +109,55 @@ func TestRestartRepeatsOneInterval(t *testing.T) {
 			if count := s.countWrites() - writeCount; count > replayRowCount/4 || s.countSegments() != 0 {
 				t.Errorf("%s: %d of %d rows were written again, and %d segments remain; expected at most a quarter, and none", name, count, replayRowCount, s.countSegments())
 			}
+		})
+	}
+}
+
+// TestFirstIntervalEndsOnlyForMuchWorkWithoutRewrites has streams that take about half of the interval, or several times as long.
+func TestFirstIntervalEndsOnlyForMuchWorkWithoutRewrites(t *testing.T) {
+	t.Parallel()
+	const chunkCount, chunkRowCount, changeCount = 40, 200, 40 * 200
+	for name, test := range map[string]struct {
+		interval                  time.Duration
+		hugeChanges               uint64
+		hasSecondPass, isRepeated bool
+		isSaved                   bool
+	}{
+		"short":                 {interval: 4 * time.Second, hugeChanges: 2 * changeCount},
+		"long":                  {interval: time.Second, hugeChanges: 2 * changeCount, isSaved: true},
+		"huge":                  {interval: 4 * time.Second, hugeChanges: changeCount * 3 / 4, isSaved: true},
+		"huge with rewrites":    {interval: 4 * time.Second, hugeChanges: changeCount * 3 / 4, hasSecondPass: true},
+		"huge after a rollback": {interval: 4 * time.Second, hugeChanges: changeCount * 3 / 4, isRepeated: true, isSaved: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newRestartingScenario(t, Config{WorkersPerTransaction: 2, SegmentInterval: test.interval})
+			s.deliverAndExpectPublished(time.Second)
+			s.engine.runLocked(func() { s.engine.shared.HugeChanges = test.hugeChanges })
+			s.setMaxDelay(100 * time.Millisecond)
+			large := s.primary.beginStream()
+			writeChunks := func(write func(string, modelRow), first, end int) {
+				for index := first; index < end; index++ {
+					s.writeRows(write, keysPerTable+index*chunkRowCount, keysPerTable+(index+1)*chunkRowCount)
+					s.primary.emitChunk(large)
+					s.deliverAndExpectPublished(time.Second)
+				}
+			}
+			writeChunks(large.addInsert, 0, chunkCount/2)
+			switch {
+			case test.hasSecondPass:
+				writeChunks(large.addUpdate, 0, chunkCount/2)
+			case test.isRepeated:
+				writeChunks(large.addInsert, chunkCount/2, chunkCount*3/4-1)
+				s.primary.rollBack(large, changeCount/2, false)
+				fallthrough
+			default:
+				writeChunks(large.addInsert, chunkCount/2, chunkCount)
+			}
+			if isSaved := s.countSegments() > 0; isSaved != test.isSaved {
+				t.Errorf("%s: the stream has segments: %t; expected %t", name, isSaved, test.isSaved)
+			}
+			s.primary.commit(large)
+			s.deliverAndExpectPublished(time.Minute)
 		})
 	}
 }

@@ -20,7 +20,8 @@ type keyRouter struct {
 	undoLog []pinUndo
 	// vacated has at least the keys that the stream has deleted or changed. Of the keys that have no row, only
 	// those and the pinned ones can have been written.
-	vacated bloomFilter
+	vacated  bloomFilter
+	rewrites rewriteDetector
 }
 
 // pinUndo reverts one change of keyRouter.pinned by the chunk with sequence.
@@ -32,7 +33,8 @@ type pinUndo struct {
 }
 
 func newKeyRouter() *keyRouter {
-	return &keyRouter{reader: rowset.NewKeyReader(), blockBits: map[change.TableID]uint8{}, pinned: map[uint64]bucket{}}
+	return &keyRouter{reader: rowset.NewKeyReader(), blockBits: map[change.TableID]uint8{}, pinned: map[uint64]bucket{},
+		rewrites: rewriteDetector{keys: map[uint64]struct{}{}}}
 }
 
 // selectTable precedes the changes of a table in the chunk current. The first such chunk decides the size of its blocks.
@@ -58,8 +60,9 @@ func (r *keyRouter) pinKey(key rowset.Key, target bucket, sequence int) {
 	r.pinned[key.Exact], r.undoLog = target, append(r.undoLog, pinUndo{key.Exact, int32(sequence), previous, wasPinned})
 }
 
-// rewindTo reverts the pins of the chunks from sequence on.
+// rewindTo reverts the pins and the samples of the chunks from sequence on.
 func (r *keyRouter) rewindTo(sequence int) {
+	r.rewrites.rewindTo(sequence)
 	for last := len(r.undoLog) - 1; last >= 0 && int(r.undoLog[last].sequence) >= sequence; last-- {
 		if undo := r.undoLog[last]; undo.wasPinned {
 			r.pinned[undo.key] = undo.previous
@@ -82,6 +85,7 @@ func (r *keyRouter) routeChange(table *rowset.Table, next *change.Change, sequen
 	if !isValid {
 		return newDestination(firstBucket) // Its worker reports the error.
 	}
+	r.rewrites.observeChange(table, next.Op, keys, sequence)
 	oldBucket, _ := r.findBucket(keys.Old)
 	if len(table.Key) > 0 && (next.Op == change.OpDelete || keys.Old != keys.New) {
 		r.vacated.addHash(keys.Old.Exact)

@@ -61,7 +61,9 @@ type Limits struct {
 	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
 	SegmentChanges uint64
 	// SegmentTicks, if positive, is the time that a worker spends in steps before all prepare their first segment.
+	// A part of it suffices for a stream with HugeChanges.
 	SegmentTicks int
+	HugeChanges  uint64
 	// PostponesSegments allows no segment before all workers of a stream have finished.
 	PostponesSegments bool
 }

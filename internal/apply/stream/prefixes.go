@@ -13,8 +13,8 @@ const (
 	// workersPerInterval is the number of workers for which a stream's interval is Limits.SegmentChanges. More workers
 	// apply a longer one in the same time, and would otherwise reach the limit of segments early.
 	workersPerInterval = 4
-	// laterIntervalDivisor shortens the intervals after the first. Only the first makes a second change of a row expensive.
-	laterIntervalDivisor = 3
+	// These shorten the first interval of a stream with Limits.HugeChanges, and all later ones. Only the first makes a second change of a row expensive.
+	hugeIntervalDivisor, laterIntervalDivisor = 6, 18
 	// intervalSegmentFactor times Limits.MaxWorkers bounds the segments up to which workers prepare at intervals.
 	intervalSegmentFactor = 2
 )
@@ -82,9 +82,9 @@ func (s *Stream) findDuePrefixEnd() (end int) {
 		divisor = 2
 	}
 	changeLimit := max(s.shared.SegmentChanges*uint64(max(len(s.workers)/workersPerInterval, 1)), first/segmentGrowthDivisor) / uint64(divisor)
-	tickLimit := s.shared.SegmentTicks
+	tickLimit := s.getFirstIntervalTicks()
 	if start > 0 || len(s.inherited.Prefixes) > 0 {
-		tickLimit = max(tickLimit/laterIntervalDivisor, s.preparedTicks/segmentGrowthDivisor) / divisor
+		tickLimit = max(s.shared.SegmentTicks/laterIntervalDivisor, s.preparedTicks/segmentGrowthDivisor) / divisor
 	}
 	// The time of a light stream is that of its lock waits. Its segments could block a commit, which rolls back those of all streams.
 	isHeavy := s.isLarge() || s.summary.Weight >= s.shared.getWeightLimit(1)
@@ -93,6 +93,18 @@ func (s *Stream) findDuePrefixEnd() (end int) {
 		return end
 	}
 	return 0
+}
+
+// getFirstIntervalTicks returns never while the later half of the stream writes rows for the second time: it would go on to conflict with a segment.
+func (s *Stream) getFirstIntervalTicks() int {
+	switch routed := getLastRoute(s.routes); {
+	case routed.rewriteEnd > routed.digest.ChangeCount/2:
+		return never
+	case routed.digest.ChangeCount >= s.shared.HugeChanges:
+		return s.shared.SegmentTicks / hugeIntervalDivisor
+	default:
+		return s.shared.SegmentTicks
+	}
 }
 
 // forgetPrefixes precedes a rewind to the chunk sequence.

@@ -184,6 +184,9 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	if routed.pending, err = r.pending.storeBlocks(t.Stream.storage.Routes, sequence, isUniform && routed.uniform == newDestination(pendingBucket)); err == nil && !isUniform {
 		routed.destinationsEntry, err = t.Stream.storage.Routes.Append(bytes.Clone(r.destinations))
 	}
+	if r.keys != nil && r.keys.rewrites.takeRewrite() {
+		routed.rewriteEnd = routed.digest.ChangeCount
+	}
 	routed.isResumable = routed.isResumable && len(routed.redirections) == 0 && !routed.hasPendingRows()
 	return *routed, err
 }

@@ -40,6 +40,8 @@ type cumulativeRoute struct {
 	confirmedCount int
 	// isResumable is set if none has a pending row or a row of a shadow table. Segments can then hold all their rows.
 	isResumable bool
+	// rewriteEnd is the digest's ChangeCount after the latest one that is known to write a row for the second time, or zero.
+	rewriteEnd uint64
 }
 
 func getLastRoute(routes []route) cumulativeRoute {
