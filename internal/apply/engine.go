@@ -49,7 +49,7 @@ type Config struct {
 	WorkersPerTransaction int
 	ParallelChanges       uint64
 	// The workers of a stream prepare a segment at its commit, before the watchdog ends Run, and at intervals, which bound the work that a
-	// crash discards. SegmentInterval, if positive, is the time that one spends on an open stream before the first interval ends.
+	// crash discards. SegmentInterval, if positive, is the time that one spends on an open stream before the first interval ends: see stream.Limits.
 	SegmentInterval time.Duration
 	// SegmentChanges, if positive, also ends an interval after that many changes. It is off because a transaction that writes prepared rows
 	// again delays their table or starts again. Turn it on if no large transaction writes a row twice (journal/decisions/apply/stream-segments.md).

@@ -39,7 +39,12 @@ func (m *modelStore) checkBacklog(t *testing.T, announced Backlog, primary *mode
 	random := rand.New(rand.NewPCG(uint64(record.Position), 4))
 	private, catalog := newModelStore(1, 0), rowset.Catalog{}
 	private.committed = m.copyCommitted()
-	for _, id := range record.Tables {
+	for id := change.TableID(1); id <= modelTableCount; id++ {
+		if private.committed[formatReasonKey(id)].value != catchingUpPrefix+record.Position.String() {
+			continue
+		} else if !slices.Contains(record.Tables, id) {
+			return fmt.Errorf("table %d waits for the backlog at %s, whose tables are %v", id, record.Position, record.Tables)
+		}
 		delete(private.committed, formatReasonKey(id))
 		catalog[id] = newModelTable(id, "", "")
 	}

@@ -42,7 +42,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")
 	flags.DurationVar(&config.MaxSchemaWork, "max-schema-work", apply.DefaultMaxSchemaWork, "expected duration of schema changes above which only their own tables wait for them")
 	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
-	flags.DurationVar(&config.SegmentInterval, "segment-interval", apply.DefaultSegmentInterval, "time of applying an open transaction after which its work is saved against a crash, at the cost of a delay if it then writes a saved row again; 0 turns that off")
+	flags.DurationVar(&config.SegmentInterval, "segment-interval", apply.DefaultSegmentInterval, "time of applying an open transaction (a sixth from 12 million row changes on) after which its work is saved against a crash, at the cost of a delay if it then writes a saved row again; 0 turns that off")
 	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of an open transaction after which its work is also saved; 0 leaves that to --segment-interval")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
 	flags.Var((*countValue)(&config.MaxConnections), "max-connections", "maximum number of sessions; superusers of the primary get 3 more")
