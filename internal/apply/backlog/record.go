@@ -53,7 +53,7 @@ func (r *Record) ListBlocks(transaction *Transaction) iter.Seq2[Block, error] {
 		reader := selectionReader{r.Selection, transaction, r.Selection.Unapplied.NewReader(), max(r.Offset, storedCount) - storedCount}
 		var first uint64
 		for sequence, indexes := range transaction.Indexes {
-			end := first + transaction.Voided.CountMissing(indexes)
+			end := first + transaction.Excluded.CountMissing(indexes)
 			selected, err := reader.readChunk(sequence, first, end)
 			if first = end; (len(selected) > 0 || err != nil) && !yield(Block{selected, storedCount + end}, err) {
 				return
@@ -76,7 +76,7 @@ func (r *selectionReader) readChunk(sequence int, first, end uint64) (selected [
 	}
 	encoded, err := r.transaction.Chunks.Read(sequence)
 	if err == nil {
-		encoded, err = removeVoided(encoded, r.transaction.Indexes[sequence], r.transaction.Voided)
+		encoded, err = removeVoided(encoded, r.transaction.Indexes[sequence], r.transaction.Excluded)
 	}
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (r *selectionReader) readChunk(sequence int, first, end uint64) (selected [
 		ordinal := nextOrdinal
 		nextOrdinal++
 		firstOrdinal, hasTable := r.selection.FirstOrdinals[next.Table]
-		if parts, _ := r.unapplied.FindRun(ordinal); hasTable && !next.ChangesCatalog() && ordinal >= max(firstOrdinal, r.startOrdinal) && parts.Select(next) {
+		if parts, _ := r.unapplied.FindRun(ordinal); hasTable && next.Op != change.OpTruncate && ordinal >= max(firstOrdinal, r.startOrdinal) && parts.Select(next) {
 			selected = next.AppendTo(selected)
 		}
 		return nil

@@ -13,7 +13,7 @@ const selectionPrefix = "selection 1 "
 
 // Selection names the row changes that a commit has omitted.
 type Selection struct {
-	// Digest is that of all the commit's changes.
+	// Digest is that of all the commit's changes that have an ordinal.
 	Digest Digest
 	// FirstOrdinals has the tables. Their earlier changes are not selected.
 	FirstOrdinals map[change.TableID]uint64

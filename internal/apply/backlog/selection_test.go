@@ -3,12 +3,14 @@ package backlog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"slipstream/internal/change"
 	"slipstream/internal/queue"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/testsupport"
 )
 
 func encodeInserts(values ...string) (encoded []byte) {
@@ -42,6 +44,26 @@ func TestOtherTransactionIsRejected(t *testing.T) {
 		if _, err := fetchCommit(record, logged); !errors.Is(err, ErrDifferentTransaction) {
 			t.Errorf("%s: error = %v; expected %v", name, err, ErrDifferentTransaction)
 		}
+	}
+}
+
+// TestSchemaChangesOfOtherRelayAreIgnored has the payloads that a relay adds after it has checked the primary.
+func TestSchemaChangesOfOtherRelayAreIgnored(t *testing.T) {
+	record := newRecord(t, encodeInserts("a", "b"), 2)
+	var unapplied PartsWriter
+	unapplied.Append(0, 1)
+	unapplied.Append(BothKeys, 1)
+	record.Selection.Unapplied = unapplied.Finish()
+	added := (&change.Change{Op: change.OpSchema, Payload: []byte("{}")}).AppendTo(nil)
+	transaction, err := fetchCommit(record, change.Record{Kind: change.KindCommit, Position: 10, Changes: slices.Concat(added, encodeInserts("a", "b"), added)})
+	testsupport.RequireNoError(t, err)
+	var selected []byte
+	for block, err := range record.ListBlocks(transaction) {
+		testsupport.RequireNoError(t, err)
+		selected = append(selected, block.Changes...)
+	}
+	if expected := encodeInserts("b"); !slices.Equal(selected, expected) {
+		t.Errorf("selected changes = %q; expected %q", selected, expected)
 	}
 }
 

@@ -25,7 +25,20 @@ type Transaction struct {
 	// Chunks has an entry for each element of Indexes.
 	Chunks  Queue
 	Indexes []rangeset.Range[uint64]
-	Voided  rangeset.Set[uint64]
+	// Excluded has the indexes of the changes without an ordinal.
+	Excluded rangeset.Set[uint64]
+}
+
+// ExcludeSchemaChanges adds the indexes of the schema changes in encoded to excluded, and returns the index after the last change.
+func ExcludeSchemaChanges(excluded *rangeset.Set[uint64], encoded []byte, firstIndex uint64) (endIndex uint64, _ error) {
+	endIndex = firstIndex
+	err := change.VisitChanges(encoded, func(next *change.Change) error {
+		if endIndex++; next.Op == change.OpSchema {
+			excluded.Add(rangeset.NewRange(endIndex-1, endIndex))
+		}
+		return nil
+	})
+	return endIndex, err
 }
 
 // Close accepts a nil Transaction.
@@ -36,8 +49,12 @@ func (t *Transaction) Close() {
 }
 
 func (t *Transaction) addChunk(record *change.Record) error {
-	t.Indexes = append(t.Indexes, rangeset.NewRange(record.FirstIndex, record.EndIndex))
-	_, err := t.Chunks.Append(record.Changes)
+	endIndex, err := ExcludeSchemaChanges(&t.Excluded, record.Changes, record.FirstIndex)
+	if err != nil {
+		return err
+	}
+	t.Indexes = append(t.Indexes, rangeset.NewRange(record.FirstIndex, endIndex))
+	_, err = t.Chunks.Append(record.Changes)
 	return err
 }
 
@@ -46,7 +63,7 @@ func (t *Transaction) checkDigest(expected Digest) error {
 	for sequence, indexes := range t.Indexes {
 		encoded, err := t.Chunks.Read(sequence)
 		if err == nil {
-			err = actual.AddChunk(encoded, indexes, t.Voided)
+			err = actual.AddChunk(encoded, indexes, t.Excluded)
 		}
 		if err != nil {
 			return err
@@ -96,16 +113,10 @@ func addRecord(open map[change.StreamID]*Transaction, record *change.Record, new
 		open[record.Stream] = &Transaction{Chunks: newQueue()}
 	}
 	switch transaction := open[record.Stream]; record.Kind {
-	case change.KindChunk:
+	case change.KindChunk, change.KindCommit:
 		return transaction.addChunk(record)
-	case change.KindCommit:
-		whole := change.Record{Changes: record.Changes}
-		if err := change.VisitChanges(record.Changes, func(*change.Change) error { whole.EndIndex++; return nil }); err != nil {
-			return err
-		}
-		return transaction.addChunk(&whole)
 	case change.KindRollback:
-		transaction.Voided.Add(rangeset.NewRange(record.FirstIndex, record.EndIndex))
+		transaction.Excluded.Add(rangeset.NewRange(record.FirstIndex, record.EndIndex))
 	case change.KindStreamAbort:
 		transaction.Close()
 		delete(open, record.Stream)

@@ -160,6 +160,9 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	if err != nil {
 		return *routed, err
 	}
+	if err := routed.ordinalDigest.AddChunk(encoded, indexes, excludeSchemaChanges(voided, t.chunks[sequence])); err != nil {
+		return *routed, err
+	}
 	inheritedEnd, err := t.matchPrefixes(routed, encoded, indexes, voided)
 	if routed.hasInheritedRows = inheritedEnd > indexes.Start; err != nil || inheritedEnd == indexes.End && !t.chunks[sequence].changesCatalog {
 		return *routed, err

@@ -35,7 +35,8 @@ type route struct {
 
 // cumulativeRoute describes a chunk together with all earlier ones.
 type cumulativeRoute struct {
-	digest backlog.Digest
+	// digest covers their surviving changes, and ordinalDigest those with an ordinal of package backlog.
+	digest, ordinalDigest backlog.Digest
 	// confirmedCount is the number of leading inherited prefixes whose digest they have had.
 	confirmedCount int
 	// isResumable is set if none has a pending row or a row of a shadow table. Segments can then hold all their rows.

@@ -1,21 +1,35 @@
 package stream
 
 import (
+	"slices"
+
 	"slipstream/internal/apply/backlog"
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
 )
 
+// excludeSchemaChanges returns the indexes in voided, and those of the schema changes of chunks.
+func excludeSchemaChanges(voided rangeSet, chunks ...chunk) rangeSet {
+	excluded := slices.Clone(voided)
+	for index := range chunks {
+		for _, indexes := range chunks[index].schemaIndexes {
+			excluded.Add(indexes)
+		}
+	}
+	return excluded
+}
+
 // encodeSelection returns the pending change that names the omitted rows of tables: those since each one's last
 // change of definition or storage that no worker has applied. The stream is Deciding, so it needs no lock.
 func (s *Stream) encodeSelection(tables []change.TableID) ([]byte, error) {
-	selection := backlog.Selection{Digest: getLastRoute(s.routes).digest, FirstOrdinals: map[change.TableID]uint64{}}
+	excluded := excludeSchemaChanges(s.voided, s.chunks...)
+	selection := backlog.Selection{Digest: getLastRoute(s.routes).ordinalDigest, FirstOrdinals: map[change.TableID]uint64{}}
 	for _, id := range tables {
-		selection.FirstOrdinals[id] = s.voided.CountMissing(rangeset.NewRange(0, s.router.getTable(id).firstIndex))
+		selection.FirstOrdinals[id] = excluded.CountMissing(rangeset.NewRange(0, s.router.getTable(id).firstIndex))
 	}
 	var unapplied backlog.PartsWriter
 	for sequence := range s.routes {
-		if err := s.appendUnappliedParts(&unapplied, sequence); err != nil {
+		if err := s.appendUnappliedParts(&unapplied, sequence, excluded); err != nil {
 			return nil, err
 		}
 	}
@@ -24,13 +38,14 @@ func (s *Stream) encodeSelection(tables []change.TableID) ([]byte, error) {
 }
 
 // appendUnappliedParts reads the destinations of a chunk only if it is partly applied.
-func (s *Stream) appendUnappliedParts(writer *backlog.PartsWriter, sequence int) error {
+func (s *Stream) appendUnappliedParts(writer *backlog.PartsWriter, sequence int, excluded rangeSet) error {
 	routed, indexes, buckets := &s.routes[sequence], s.chunks[sequence].indexRange, s.findUnappliedBuckets(sequence)
-	voided, unappliedCount := s.voided.Intersect(indexes), routed.buckets.countShared(buckets)
+	excluded = excluded.Intersect(indexes)
+	unappliedCount := routed.buckets.countShared(buckets)
 	getParts := func(target destination) backlog.Parts {
 		return backlog.NewParts(target.old == pendingBucket || buckets.hasBucket(target.old), target.new == pendingBucket || buckets.hasBucket(target.new))
 	}
-	switch count := voided.CountMissing(indexes); {
+	switch count := excluded.CountMissing(indexes); {
 	case unappliedCount == 0 && !routed.hasPendingRows():
 		writer.Append(0, count)
 	case unappliedCount == routed.buckets.countShared(routed.buckets) && !routed.hasInheritedRows:
@@ -40,7 +55,7 @@ func (s *Stream) appendUnappliedParts(writer *backlog.PartsWriter, sequence int)
 	default:
 		destinations, err := s.storage.Routes.Read(routed.destinationsEntry)
 		for offset := range len(destinations) / 2 {
-			if len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
+			if len(excluded) == 0 || !excluded.Contains(indexes.Start+uint64(offset)) {
 				writer.Append(getParts(destination{bucket(destinations[2*offset]), bucket(destinations[2*offset+1])}), 1)
 			}
 		}
@@ -52,7 +67,7 @@ func (s *Stream) appendUnappliedParts(writer *backlog.PartsWriter, sequence int)
 // TakeTransaction closes a stream after EndDecision, except for its changes.
 func (s *Stream) TakeTransaction() *backlog.Transaction {
 	s.storage.Routes.Close()
-	transaction := &backlog.Transaction{Chunks: s.storage.Changes, Indexes: make([]indexRange, len(s.chunks)), Voided: s.voided}
+	transaction := &backlog.Transaction{Chunks: s.storage.Changes, Indexes: make([]indexRange, len(s.chunks)), Excluded: excludeSchemaChanges(s.voided, s.chunks...)}
 	for sequence := range s.chunks {
 		transaction.Indexes[sequence] = s.chunks[sequence].indexRange
 	}

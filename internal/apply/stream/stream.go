@@ -138,6 +138,7 @@ type chunk struct {
 	Predecessors
 	size           int
 	changesCatalog bool
+	schemaIndexes  rangeSet
 	// earlierWeight is the sum over the earlier chunks.
 	weight, earlierWeight rowset.Weight
 	// latestSubtransaction is the sequence number of the latest chunk up to this one that begins a subtransaction, or -1.
@@ -205,12 +206,19 @@ func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors, ca
 		return nil, fmt.Errorf("stream %d: a chunk has the indexes [%d, %d); expected [%d, %d)",
 			s.ID, record.FirstIndex, record.EndIndex, expectedFirst, s.logIndexes.logEnd)
 	}
+	var schemaIndexes rangeSet
+	if summary.ChangesCatalog {
+		if _, err := backlog.ExcludeSchemaChanges(&schemaIndexes, added, indexes.Start); err != nil {
+			return nil, err
+		}
+	}
 	if len(added) > 0 {
 		_, err = s.storage.Changes.Append(added)
 	}
 	return func() {
 		if len(added) > 0 {
-			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), changesCatalog: summary.ChangesCatalog, weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
+			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), changesCatalog: summary.ChangesCatalog,
+				schemaIndexes: schemaIndexes, weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
 			if s.summary.Merge(summary); !s.hasBegun() {
 				s.setWaitingWeight(s.summary.Weight)
 			}
