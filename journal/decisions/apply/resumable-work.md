@@ -22,6 +22,8 @@ That name is the *ordinal* among the surviving changes, with a digest of those c
 - **The first attempt reads the same selection as a resumed one**, from the retained chunks. The separate readers of postponed rows are gone, so every catch-up and model run tests the selection.
 - **The backlog commits in pieces of about 2 s.** The catch-up's engine now records its decisions, so recovery commits its prepared transactions. It makes no early inserts, which would need undo records of their own.
 - **A failure is retried from the record**, three times without progress. Any failure used to cause a copy.
+- **Schema changes have no ordinal.** With them in the digest, a backfill's catch-up became a copy in 2 of 2 resumptions from the other source, and in 1 of 2 from another relay with pgoutput:
+  relays add and complete payloads from the primary's state when they decode. Without them all 4 resumed. A prefix's digest keeps them, because they decide where its rows belong.
 - **An enum label's rename** was noticed only by a running catch-up. The record has a digest of the renamed labels.
 
 ## Open transactions
