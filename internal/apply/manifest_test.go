@@ -153,8 +153,8 @@ func TestFirstIntervalEndsOnlyForMuchWorkWithoutRewrites(t *testing.T) {
 			default:
 				writeChunks(large.addInsert, chunkCount/2, chunkCount)
 			}
-			if isSaved := s.countSegments() > 0; isSaved != test.isSaved {
-				t.Errorf("%s: the stream has segments: %t; expected %t", name, isSaved, test.isSaved)
+			if isSaved := len(s.manifests) > 0; isSaved != test.isSaved {
+				t.Errorf("%s: a manifest was saved: %t; expected %t", name, isSaved, test.isSaved)
 			}
 			s.primary.commit(large)
 			s.deliverAndExpectPublished(time.Minute)
