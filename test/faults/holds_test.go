@@ -94,10 +94,12 @@ func TestHoldYieldsToAFillingDisk(t *testing.T) {
 	if !isLogHeld(t, c, 0, replica) {
 		t.Fatal("the relay has released the log although its disk has room")
 	}
-	// Another program takes all the remaining space.
+	// Another program takes all the remaining space. A running relay would release its log meanwhile, and lose that space too.
+	testsupport.RequireNoError(t, c.Relays[0].Signal(syscall.SIGSTOP))
 	if err := os.WriteFile(filepath.Join(directory, "other"), make([]byte, diskBytes), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("filling the disk gives %v, expected ENOSPC", err)
 	}
+	testsupport.RequireNoError(t, c.Relays[0].Signal(syscall.SIGCONT))
 	writePastRetention(t, c, 0)
 	if isLogHeld(t, c, 0, replica) {
 		t.Fatal("the relay holds the log on a full disk")
