@@ -88,6 +88,8 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 			return errors.Join(stopCopy(), e.finishPrimaryGroup(message[len(message)-1]))
 		case 'E':
 			span.isSkipping = isExtended
+		case 'A':
+			span.hasCommit = true
 		case 'C':
 			span.hasCommit = span.hasCommit || bytes.HasPrefix(message[pgwire.HeaderSize:], []byte("COMMIT"))
 		}
@@ -222,7 +224,7 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	if status == 'I' {
 		p.held, c.hasUnnamedStatement = s.setConnection(nil), s.span.unnamed.isOnConnection
 		c.replica.transactionCount.Add(1)
-		if s.span.hasCommit = mayHaveWritten && !readsFirst; readsFirst {
+		if s.span.hasCommit = !readsFirst && (mayHaveWritten || s.span.hasCommit); readsFirst {
 			readPosition()
 		}
 	}

@@ -38,7 +38,7 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 		case 'S':
 			c.noteParameter(message)
 		case 'A':
-			_, _ = s.client.Write(message) // A failed write shows as a failed read.
+			_ = s.relayAsynchronousMessage(message) // A failed write shows as a failed read.
 		case 'V':
 			result.rows = append(result.rows, []string{string(fields.ReadValue())})
 		case 'D':

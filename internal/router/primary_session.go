@@ -271,10 +271,19 @@ func (s *session) relayNotifications(c *connection) error {
 		if err == nil && message[0] == 'S' {
 			c.noteParameter(message)
 		} else if err == nil {
-			_, err = s.client.Write(message)
+			err = s.relayAsynchronousMessage(message)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// relayAsynchronousMessage counts a notification as a write of the role, because the client may read its commit's rows on another connection.
+func (s *session) relayAsynchronousMessage(message []byte) error {
+	if now := time.Now(); message[0] == 'A' {
+		s.primary.roleWrites.NoteCommit(routerlink.Point{}, now, now)
+	}
+	_, err := s.client.Write(message)
+	return err
 }

@@ -43,7 +43,7 @@ type span struct {
 	groupIndex int
 	// isSkipping is set while the gateway skips the client's messages up to Sync. hasTruncatedGroup is set if some of the group are gone.
 	isSkipping, hasTruncatedGroup bool
-	// hasCommit is set while the responses that the router holds back complete a COMMIT on the primary.
+	// hasCommit is set while the responses that the router holds back complete a COMMIT on the primary, or have a notification.
 	hasCommit bool
 	// readsNoData is set if the span is one complete group that needs no snapshot, and so need not wait for a replica.
 	readsNoData bool

@@ -367,6 +367,7 @@
 ## Router
 
 - [Shared statements, computed commands and restores](router/shared-statements-and-lost-state.md)
+- [Writes that the router's reading of text missed](router/writes-that-text-misses.md)
 
 ## Seeding
 

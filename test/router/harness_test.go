@@ -2,6 +2,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -141,7 +142,7 @@ type fleet struct {
 
 func startFleet(t *testing.T, options clustertest.Options, routerArguments ...string) *fleet {
 	f, configure := &fleet{}, options.ConfigureNode
-	options.Fixture, options.ReplicaCount, options.RouterCount = fixture+options.Fixture, max(2, options.ReplicaCount), 1
+	options.Fixture, options.ReplicaCount, options.RouterCount = fixture+options.Fixture, cmp.Or(options.ReplicaCount, 2), 1
 	options.ConfigureNode = func(config *cluster.NodeConfig) {
 		switch config.Role {
 		case cluster.RoleReplica:

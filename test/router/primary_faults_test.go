@@ -13,8 +13,8 @@ import (
 func TestRoleWritesAndFallback(t *testing.T) {
 	t.Parallel()
 	const read = onReplica + ", value FROM counter"
-	f := startFleet(t, clustertest.Options{RoutesWrites: true, Fixture: writeFixture + "CREATE ROLE other LOGIN PASSWORD 'secret'"},
-		"--read-your-writes", "role", "--primary-fallback", "1")
+	f := startFleet(t, clustertest.Options{RoutesWrites: true, ReplicaCount: 1, Fixture: writeFixture + `CREATE ROLE other LOGIN PASSWORD 'secret';
+		CREATE VIEW adding AS SELECT add_event('catalog'); GRANT ALL ON adding TO app`}, "--read-your-writes", "role", "--primary-fallback", "1")
 	f.useOnly(t, 0)
 	const unbounded = "options=-c slipstream.max_staleness=off"
 	writer, reader, other := f.connect(t), f.connect(t, unbounded), f.connect(t, unbounded, "user=other")
@@ -34,27 +34,25 @@ func TestRoleWritesAndFallback(t *testing.T) {
 	writer.expect("COMMIT", "I")
 	reader.expect(read, "t 21 I")
 
-	// This write is on the primary only because it names a catalog.
-	f.ExecPrimary(t, "CREATE VIEW adding AS SELECT add_event('catalog')")
-	f.ExecPrimary(t, "GRANT ALL ON adding TO app")
-	f.relayLinks[0].cut()
-	writer.expect("SELECT add_event FROM adding, pg_am LIMIT 1", "1 I")
-	reader.sendQuery("SELECT count(*) FROM event")
-	other.expect(read, "t 21 I")
-	f.relayLinks[0].heal()
-	reader.expectResponse("a read after a write in a query of a catalog", "1 I")
-
-	// The router has not read the text of this write from the primary yet.
-	writer.expect("CREATE TEMP TABLE pinning ()", "I")
-	writer.expect(read, "f 21 I")
+	eventCount := 0
+	expectEvent := func(description string, addEvent func()) {
+		reader.expect(read, "t 21 I")
+		f.relayLinks[0].cut()
+		addEvent()
+		reader.sendQuery("SELECT count(*) FROM event")
+		other.query(read) // The reader's query has time to arrive.
+		f.relayLinks[0].heal()
+		eventCount++
+		reader.expectResponse("a read after "+description, fmt.Sprint(eventCount, " I"))
+	}
+	expectEvent("a write in a query of a catalog", func() { writer.expect("SELECT add_event FROM adding, pg_am LIMIT 1", "1 I") })
+	writer.expect("LISTEN news", "I")
+	expectEvent("a notification", func() {
+		f.ExecPrimary(t, "INSERT INTO event DEFAULT VALUES; NOTIFY news")
+		testsupport.RequireNoError(t, writer.conn.WaitForNotification(t.Context()))
+	})
 	writer.prepare("add", "INSERT INTO event DEFAULT VALUES")
-	reader.expect(read, "t 21 I")
-	f.relayLinks[0].cut()
-	writer.expectExecution("add", "I")
-	reader.sendQuery("SELECT count(*) FROM event")
-	other.expect(read, "t 21 I")
-	f.relayLinks[0].heal()
-	reader.expectResponse("a read after a prepared write", "2 I")
+	expectEvent("a write whose text only the primary has", func() { writer.expectExecution("add", "I") })
 
 	f.relayLinks[0].cut()
 	f.waitForRoute(t, 0, admin.RouteStale)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -123,6 +125,10 @@ func testDestinations(t *testing.T, f *fleet) {
 	c.expect("-- ping", "I")
 	c.expect("SELECT 1", "1 I")
 	c.expect("SET app.a = 'kept'", "I")
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := pgconn.Connect(ctx, f.getDSN())
+	testsupport.ExpectKnownIssue(t, "A login at a router needs a replica", "timeout", err)
 	f.addRoute(t, 0)
 	c.expect(onReplica+", current_setting('app.a')", "t kept I")
 }
