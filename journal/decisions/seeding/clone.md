@@ -86,4 +86,7 @@ Nothing above 4.3 GB was run. These are estimates.
   receiver now has to read a secret through `/proc`.
 - **A failed attempt counted as progress if it had saved any page.** Every round fetches some, so a failure at the last step would have repeated for ever. Only fewer missing bytes count now.
 - **The clone slowed down only while the peer had a backlog.** One run reached a staleness of 1.6 s. On a shared disk the clone can also delay the primary's heartbeat, which leaves no backlog.
+- **A seed after wrong rows cloned them back.** The peer was the replica's own source, and had the same rows in a table that no commit had touched. Such a seed now reads the primary, and a file keeps
+  that across a restart. Refusing only the peers with the same system identifier was rejected, because logical seeds pass rows on too. The cost: if a whole fleet finds wrong rows, all its seeds read the primary.
+- **An outage of the primary deleted an interrupted clone.** Every peer is stale then, and the wait for the peer expired. Only the time in which a relay follows the primary counts now.
 - **A new fleet did not clone.** Replicas that waited for the primary took a logical seed from the first peer. They now start over once.
