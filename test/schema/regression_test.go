@@ -103,7 +103,7 @@ func TestRegressionScripts(t *testing.T) {
 	}
 }
 
-// comparePreflight fails unless preflight lists exactly the tables that the replica refuses.
+// comparePreflight fails unless preflight lists exactly the tables that the replica refuses, now or after a write of an xml value.
 func comparePreflight(t *testing.T, c *clustertest.Cluster) {
 	report, err := server.Preflight(t.Context(), server.Config{PrimaryDSN: c.PrimaryDSN, Source: *regressSource})
 	testsupport.RequireNoError(t, cmp.Or(err, report.Err()))
@@ -112,7 +112,11 @@ func comparePreflight(t *testing.T, c *clustertest.Cluster) {
 	for _, name := range pgtest.QueryValue[[]string](t, primary, `SELECT ARRAY(SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384
 		AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't' AND relnamespace <> 'slipstream'::regnamespace)`) {
 		_, err := replica.Exec(t.Context(), "SELECT count(*) FROM "+name)
-		isListed := slices.ContainsFunc(report.RefusedTables, func(table setup.RefusedTable) bool { return table.Name == name })
+		index := slices.IndexFunc(report.RefusedTables, func(table setup.RefusedTable) bool { return table.Name == name })
+		isListed := index >= 0
+		if isListed && err == nil && strings.HasSuffix(report.RefusedTables[index].Reason, "the first write of one refuses the table") {
+			continue
+		}
 		if isListed != (pgtest.GetSQLState(err) == "55000") {
 			t.Errorf("table %s: preflight lists it: %t; reading it gives the error %v", name, isListed, err)
 		}
