@@ -36,6 +36,8 @@ type standby struct {
 	server *postgres.Server
 	// socketDirectory has a link to the socket of the server that takes the workload's writes.
 	socketDirectory *os.File
+	// isReplacedOriginal is set if the server was the primary of the present timeline until a restore.
+	isReplacedOriginal bool
 }
 
 func formatAddress(server *postgres.Server) string { return fmt.Sprintf("127.0.0.1:%d", server.Port()) }
@@ -214,6 +216,10 @@ func failOver(i *injection) error {
 // The standby's directory serves as that copy. Nodes reach it only once it has reused the lost positions.
 func restorePrimary(i *injection) error {
 	d, restored := i.deployment, i.deployment.standby.server
+	if d.standby.isReplacedOriginal { // Relays return to that host only on a new timeline, or when the operator edits their DSN.
+		i.fault.Kind = "primary-failover"
+		return failOver(i)
+	}
 	if err := d.checkpointStandbyOnTimeline(i.ctx); err != nil {
 		i.fault.Kind = ""
 		return err
@@ -236,6 +242,7 @@ func restorePrimary(i *injection) error {
 	if heal(); err != nil {
 		return err
 	}
+	d.standby.isReplacedOriginal = true
 	return i.restartStandby(true)
 }
 
@@ -308,7 +315,7 @@ func (i *injection) replacePrimary(lostEnd checker.LSN, endRecovery func(context
 	d := i.deployment
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(i.ctx), startTimeout)
 	defer cancel()
-	d.Primary, d.standby.server = d.standby.server, d.Primary
+	d.Primary, d.standby.server, d.standby.isReplacedOriginal = d.standby.server, d.Primary, false
 	promotion := checker.Promotion{Start: i.fault.Start, LostEnd: lostEnd}
 	err := errors.Join(
 		endRecovery(ctx),

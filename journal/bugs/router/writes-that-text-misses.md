@@ -32,3 +32,4 @@ keep the pooling, but the result's types are unknown once the table is gone, so 
 
 A chaos run never recovered from a restore that came 5 s after a switchover. The first guess was that the standby had not reached the new timeline. Its log shows that it had.
 But crash recovery follows the latest restartpoint, which was older, so the relay rightly refused the server. The fault now waits for a restartpoint on the present timeline.
+The run that checked this failed at two restores in a row, which return to a host that the relay has left on that timeline. That refusal is documented too, so the second restore is now a failover.
