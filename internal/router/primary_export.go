@@ -21,7 +21,7 @@ import (
 const (
 	// routineVersionSQL has the first OID of a user's object.
 	routineVersionSQL = `(SELECT pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(xmin::pg_catalog.text::pg_catalog.int8))
-		FROM pg_catalog.pg_proc WHERE oid >= 16384)`
+		FROM (SELECT oid, xmin FROM pg_catalog.pg_proc UNION ALL SELECT oid, xmin FROM pg_catalog.pg_rewrite) routine WHERE oid >= 16384)`
 	hasResourcesSQL = `EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable) OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
 		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
 )

@@ -10,7 +10,7 @@ import (
 
 // routineEffects is what the primary's routines can do to a session.
 type routineEffects struct {
-	// version changes with any routine.
+	// version changes with any routine, view or rule.
 	version          string
 	placeholderNames []string
 	// volatileNames has the routines that are expected to change anything.
@@ -27,13 +27,16 @@ type routineEffects struct {
 }
 
 // listRoutinesSQL omits Slipstream's own, which assign settings only for their transaction.
+// A view or rule that calls set_config (OID 2078) counts as a trigger, because any statement may reach it.
 const listRoutinesSQL = `SELECT pg_catalog.encode(pg_catalog.convert_to(proname, pg_catalog.getdatabaseencoding()), 'hex'),
 	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END,
 		pg_catalog.pg_get_function_sqlbody(p.oid)), pg_catalog.getdatabaseencoding()), 'hex'),
 	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype), provolatile = 'v',
 	lanname NOT IN ('c', 'internal', 'sql', 'plpgsql')
 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-WHERE p.oid >= 16384 AND nspname <> 'slipstream'`
+WHERE p.oid >= 16384 AND nspname <> 'slipstream'
+UNION ALL SELECT '', pg_catalog.encode(pg_catalog.convert_to(pg_catalog.pg_get_ruledef(oid), pg_catalog.getdatabaseencoding()), 'hex'), true, false, false
+FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND pg_catalog.strpos(ev_action::pg_catalog.text, ':funcid 2078 ') > 0`
 
 func (s *session) readRoutines(c *connection, version string) (*routineEffects, error) {
 	rows, err := s.queryPrimary(c, listRoutinesSQL)

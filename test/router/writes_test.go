@@ -195,6 +195,11 @@ func testSettingsFollowWrites(t *testing.T, f *fleet) {
 		plain.expect(onReplica+", current_setting('app.from_trigger'), current_setting('search_path')", test.expected)
 	}
 
+	f.ExecPrimary(t, "CREATE VIEW assigning AS SELECT set_config('app.from_view', 'west', false); GRANT SELECT ON assigning TO app")
+	viewer := f.connect(t)
+	viewer.expect("BEGIN; TABLE assigning; COMMIT", "west I")
+	viewer.expect(onReplica+", current_setting('app.from_view', true)", "t west I")
+
 	// The name of this setting is in no text.
 	computed := f.connect(t)
 	computed.expect("BEGIN; SELECT assign('x'); COMMIT", "x I")

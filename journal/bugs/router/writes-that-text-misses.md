@@ -20,6 +20,10 @@ With a paused relay, `SET` after an `INSERT` failed after 5 s, and so would a po
 would bind the session's later stale reads, so such a span reads none. The first version took a prepared statement that only the primary knew for one without data,
 and did not count its write.
 
+## A view's custom setting stayed on the primary
+
+PostgreSQL cannot list custom settings, and the router took their names only from statements and routines. It now also reads the views and rules that call `set_config`.
+
 ## Prepared statements
 
 A READ ONLY transaction could not deallocate a prepared write, and after its Close the name gave `42P05`. Replicas now get copies, but only for sessions that use such
