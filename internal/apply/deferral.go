@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"slipstream/internal/apply/backlog"
@@ -24,6 +25,8 @@ const (
 	tableWork = 2 * time.Millisecond
 	// minSeriesCommits exceeds the audits that follow one command.
 	minSeriesCommits = 6
+	// maxRepetitions is the number of times that a transaction can discard its own rows without counting as a loop.
+	maxRepetitions = 4
 	// maxDeferredCommitBytes bounds the leader's work on one deferred commit, and maxDeferredBytes the queue's memory.
 	maxDeferredCommitBytes, maxDeferredBytes = 64 << 20, 192 << 20
 )
@@ -121,6 +124,22 @@ func (e *Engine) outlineCommit(changes []byte) (outline commitOutline, _ error) 
 		return nil
 	})
 	return outline, err
+}
+
+// hasDiscardingLoop reports whether the transaction repeatedly loads or truncates one table, or writes tables that it drops.
+func (o commitOutline) hasDiscardingLoop(extension *change.ScopeExtension) bool {
+	emptyingCounts, droppedCount := map[change.TableID]int{}, 0
+	for _, id := range slices.Concat(o.tables, extension.LoadedTables) {
+		if emptyingCounts[id]++; emptyingCounts[id] > maxRepetitions {
+			return true
+		}
+	}
+	for _, id := range extension.DroppedTables {
+		if o.rowCounts[id] > 0 || emptyingCounts[id] > 0 {
+			droppedCount++
+		}
+	}
+	return droppedCount > maxRepetitions
 }
 
 // mayDefer reports whether the commit at position may begin a deferral.
@@ -246,7 +265,8 @@ func (e *Engine) deferCatalogCommit(ctx context.Context, next *queuedCommit) (is
 		return false, false, nil
 	}
 	extension, accept, err := e.planDeferral(ctx, outline)
-	if extension == nil {
+	// A stream's commit omits superseded rows, and deferPending can take the rest.
+	if extension == nil || sealed != nil && e.deferral == nil && outline.hasDiscardingLoop(extension) {
 		return false, false, err
 	}
 	for _, id := range extension.Tables {
@@ -304,7 +324,7 @@ func (e *Engine) deferStreamRows(ctx context.Context, next *queuedCommit) (isSta
 	return true, err
 }
 
-// deferPending begins a deferral with the pending changes of a stream that was too large for deferCatalogCommit, if they need it and allow it.
+// deferPending begins a deferral with the pending changes of a stream that deferCatalogCommit has left, if they need it and allow it.
 // The queue then owns the stream's shadow tables and chunks.
 func (e *Engine) deferPending(ctx context.Context, position change.Position, pending commit.Blocks, sealed *stream.Stream) (isStaged bool, _ error) {
 	if pending == nil || e.deferral != nil || !e.mayDefer(position) || !sealed.ChangesCatalog() {

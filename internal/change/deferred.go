@@ -23,6 +23,8 @@ type ScopeExtension struct {
 	Tables []TableID
 	// Names are those through which a statement can use them, or see their definitions.
 	Names []NameGroup
+	// LoadedTables has the table of each load in the commit, and DroppedTables the relations that it drops.
+	LoadedTables, DroppedTables []TableID
 	// ControlsSnapshots is set if Accept suspends or resumes snapshots.
 	ControlsSnapshots bool
 	// Accept adds the extension to its scope. Until then, nothing has changed.

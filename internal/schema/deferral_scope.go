@@ -34,6 +34,8 @@ type DeferralScope struct {
 	explicitSchemas map[string]string
 	// uncapturedXIDs is that of auditState after the queued changes, and nil before the first extension.
 	uncapturedXIDs map[capture.Scope]uint32
+	// hasSchema is set if objects has one.
+	hasSchema bool
 }
 
 type scopedName struct {
@@ -68,6 +70,9 @@ type scopePlanner struct {
 	// droppedIndexNames are those of indexes without a stored description.
 	droppedIndexNames []string
 	captureEvents     []captureEvent
+	addsSchema        bool
+	// loadedTables and droppedTables are those of change.ScopeExtension.
+	loadedTables, droppedTables []change.TableID
 	// typeCreations has the payload that creates each new type.
 	typeCreations map[uint32]*description.Payload
 }
@@ -214,7 +219,12 @@ func (p *scopePlanner) addEntry(ctx context.Context, e *description.Entry) error
 		p.addRelation(oid)
 	}
 	switch e.Class {
+	case description.ClassLoad:
+		p.loadedTables = append(p.loadedTables, change.TableID(e.OID))
 	case description.ClassRelation:
+		if e.Mode == description.ModeDrop {
+			p.droppedTables = append(p.droppedTables, change.TableID(e.OID))
+		}
 		return p.addName(ctx, e.Key(), e.Definition)
 	case description.ClassColumn:
 		var columnType description.Reference
@@ -273,6 +283,7 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 		}
 	case description.ClassSchema:
 		if isNew && !isInScope || isDrop {
+			p.addsSchema = true
 			return p.addName(ctx, e.Key(), e.Definition)
 		}
 		// The announced names rely on the name of their schema.
@@ -420,8 +431,8 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 		}
 		p.names = append(p.names, schemaAndName{schema.name, named.name})
 	}
-	if p.scope.uncapturedXIDs == nil {
-		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL)
+	if addsFirstSchema := p.addsSchema && !p.scope.hasSchema; p.scope.uncapturedXIDs == nil || addsFirstSchema {
+		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL, addsFirstSchema)
 		if p.names = append(p.names, catalogNames...); err != nil {
 			return err
 		}
@@ -442,21 +453,24 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 
 // listCatalogNamesSQL selects the built-in relations, functions and types that can show a relation's definition, the users' definitions
 // that use one of those, and what a seeding peer reads. pg_depend omits built-in objects, so it searches the stored trees.
+// $1 adds those that show only schemas, such as the keyword current_schema, which is operation 14 in a tree.
 const listCatalogNamesSQL = `
 WITH name_type AS MATERIALIZED (SELECT oid, typnamespace, typname FROM pg_type WHERE oid < 16384 AND typname ~ '^_?reg(class|type|proc|procedure|namespace)$'),
 builtin(oid, schema_oid, name) AS MATERIALIZED (
 	SELECT oid, relnamespace, relname FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname <> ALL ('{pg_settings,pg_roles,pg_user,pg_authid,
-		pg_auth_members,pg_database,pg_stat_activity,pg_stat_database,pg_stat_replication,pg_stat_wal_receiver,pg_stat_ssl,pg_timezone_names,pg_timezone_abbrevs}')
+		pg_auth_members,pg_database,pg_stat_activity,pg_stat_database,pg_stat_replication,pg_stat_wal_receiver,pg_stat_ssl,pg_timezone_names,pg_timezone_abbrevs,
+		pg_am,pg_collation,pg_extension,pg_available_extensions,pg_language,pg_range,pg_tablespace,pg_replication_slots,pg_stat_archiver,pg_stat_bgwriter,pg_stat_database_conflicts}')
+		AND ($1 OR relname <> 'pg_namespace')
 	UNION ALL SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND provolatile <> 'i'
 		AND proname <> ALL ('{pg_has_role,pg_get_userbyid,pg_typeof,nextval,currval,setval}')
 		AND ((proargtypes::oid[] || prorettype) && ARRAY(SELECT oid FROM name_type) OR 'oid'::regtype = ANY (proargtypes)
-			OR proname ~ '^(has_|pg_get_|current_schema|row_security_active|pg_input_|to_regtypemod)|_to_xmlschema$')
+			OR proname ~ '^(has_|pg_get_|row_security_active|pg_input_|to_regtypemod)|_to_xmlschema$' OR $1 AND proname ~ '^current_schema')
 	UNION ALL TABLE name_type),
 definition(catalog, oid, tree) AS (
 	SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
 	UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
 	UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384),
-caller AS (SELECT catalog, array_agg(oid) AS oids FROM definition WHERE EXISTS (
+caller AS (SELECT catalog, array_agg(oid) AS oids FROM definition WHERE $1 AND strpos(tree, 'SQLVALUEFUNCTION :op 14 ') > 0 OR EXISTS (
 	SELECT FROM regexp_matches(tree, ':(?:relid|funcid|resulttype|consttype) ([0-9]{4,5}|24) ', 'g') m WHERE m[1]::oid IN (SELECT oid FROM builtin)) GROUP BY catalog
 	UNION ALL SELECT tableoid, array_agg(oid) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
 		AND coalesce(proallargtypes, proargtypes::oid[]) || prorettype && ARRAY(SELECT oid FROM name_type) GROUP BY tableoid
@@ -475,7 +489,7 @@ func (p *scopePlanner) buildExtension(ctx context.Context) (*change.ScopeExtensi
 		}
 		uncapturedXIDs = state.UncapturedXIDs
 	}
-	extension := &change.ScopeExtension{ControlsSnapshots: len(p.captureEvents) > 0}
+	extension := &change.ScopeExtension{LoadedTables: p.loadedTables, DroppedTables: p.droppedTables, ControlsSnapshots: len(p.captureEvents) > 0}
 	for _, oid := range p.addedRelations {
 		extension.Tables = append(extension.Tables, change.TableID(oid))
 	}
@@ -491,7 +505,7 @@ func (p *scopePlanner) buildExtension(ctx context.Context) (*change.ScopeExtensi
 	extension.Accept = func() {
 		maps.Copy(s.objects, p.objects)
 		maps.Copy(s.names, newNames)
-		s.uncapturedXIDs = uncapturedXIDs
+		s.uncapturedXIDs, s.hasSchema = uncapturedXIDs, s.hasSchema || p.addsSchema
 		for _, event := range p.captureEvents {
 			event.apply(uncapturedXIDs, s.options.Snapshots)
 		}

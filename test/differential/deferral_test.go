@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +43,7 @@ const deferralSetUpSQL = `
 		AS $$BEGIN PERFORM set_config('search_path', tenant, true); RETURN (SELECT count(*) FROM event); END$$;
 	CREATE FUNCTION format_relation(regclass) RETURNS text LANGUAGE sql AS 'SELECT $1::text';
 	CREATE DOMAIN relation_name AS regclass; CREATE TYPE relation_pair AS (relation regclass);
-	CREATE VIEW function_name AS SELECT ('new_' || 'function')::regproc::text; CREATE TABLE "user" AS SELECT 1 AS id;
+	CREATE VIEW function_name AS SELECT ('new_' || 'function')::regproc::text; CREATE VIEW schema_name AS SELECT current_schema; CREATE TABLE "user" AS SELECT 1 AS id;
 	CREATE FUNCTION is_listed(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN $1 IN (TABLE listed); END';
 	CREATE TABLE listed AS SELECT 1 AS id; CREATE DOMAIN listed_id AS int CHECK (is_listed(VALUE)); CREATE TYPE wrapper AS (id listed_id);
 	CREATE FUNCTION run_query(query text, OUT result bigint) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; END'`
@@ -74,21 +75,26 @@ var deferredQueries = []string{
 	"TABLE column_count", "SELECT relname FROM pg_class WHERE relname LIKE 'new%e'", "SELECT to_regclass('drop' || 'ped')",
 	"SELECT count(*) FROM information_schema.tables WHERE table_name LIKE 'creat%'", "SELECT has_table_privilege('revo' || 'ked', 'SELECT')", "SELECT current_schema",
 	"SELECT count_tenant_events('sal' || 'es')", "SELECT format_relation('drop' || 'ped')", "SELECT ('drop' || 'ped')::relation_name::text", "TABLE function_name",
-	"SELECT ('(drop' || 'ped)')::relation_pair::text", "SELECT ('{drop' || 'ped}')::_regclass::text", "TABLE public./**/user",
+	"SELECT ('(drop' || 'ped)')::relation_pair::text", "SELECT ('{drop' || 'ped}')::_regclass::text", "TABLE public./**/user", "TABLE schema_name",
 	"SELECT strpos(schema_to_xmlschema('sales', true, true, '')::text, 'added') > 0",
 }
 
-var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()"}
+var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()", "SELECT extname FROM pg_extension"}
 
 // holdQueueSQL keeps the deferred queue's session in its commit while slipstream.test_hold names a table that it sees.
 const holdQueueSQL = `
-	CREATE TABLE slipstream.test_hold (relname name);
-	CREATE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-		WHILE EXISTS (SELECT FROM slipstream.test_hold NATURAL JOIN pg_class) LOOP PERFORM count(*), pg_sleep(0.01) FROM generate_series(1, 20000); END LOOP;
-		RETURN NULL;
-	END $$;
+	CREATE TABLE slipstream.test_hold (relname name);` + waitForReleaseSQL + `
 	CREATE TRIGGER hold BEFORE DELETE ON slipstream.deferred_change EXECUTE FUNCTION slipstream.wait_for_release();
 	ALTER TABLE slipstream.deferred_change ENABLE ALWAYS TRIGGER hold`
+
+const waitForReleaseSQL = `
+	CREATE OR REPLACE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql SET deadlock_timeout = '1h' AS $$ BEGIN
+		WHILE EXISTS (SELECT FROM slipstream.test_hold NATURAL JOIN pg_class) LOOP PERFORM count(*), pg_sleep(0.01) FROM generate_series(1, 20000); END LOOP;
+		PERFORM pg_advisory_xact_lock(1);
+		RETURN NULL;
+	END $$;`
+
+const releaseLaterCallsSQL = "CREATE OR REPLACE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'"
 
 func TestDeferredSchemaChanges(t *testing.T) {
 	testsupport.SkipIfShort(t)
@@ -104,6 +110,8 @@ func TestDeferredSchemaChanges(t *testing.T) {
 		for index, point := range []crashpoint.Point{crashpoint.AfterDeferredSave, crashpoint.BeforeDeferredCommit, crashpoint.AfterDeferredCommit} {
 			e.crashDuringDeferral(point, index)
 		}
+		e.crashDuringRecovery()
+		e.deadlockLeaderWithQueue()
 		e.crashStoreDuringDeferral()
 		if status := e.cluster.GetReplicaStatus(t, 0); status.SeedCount != 0 {
 			t.Errorf("the replica has seeded again: %s", status.SeedReason)
@@ -133,6 +141,8 @@ func (e *episode) expectRefusal(query string, actual answer) {
 func (e *episode) compareDuringDeferral() {
 	store := e.holdDeferredQueue("held")
 	older := e.connectFreshReader("postgres")
+	// Drivers run this when they connect, and no schema has changed so far.
+	testsupport.RequireNoError(e.T, older.runQuery(e.Context(), "SELECT FROM other; SELECT current_schema(), count(*) FROM pg_namespace").err)
 	for _, migration := range deferredMigrations {
 		e.runControlStatement("BEGIN; " + migration + "; COMMIT")
 	}
@@ -229,16 +239,67 @@ func (e *episode) writeAroundMigration(columnName string) {
 }
 
 func (e *episode) crashDuringDeferral(point crashpoint.Point, index int) {
+	e.restartUntilCrash(point, func() { e.writeAroundMigration(fmt.Sprint("crash_", index)) })
+}
+
+// restartUntilCrash kills the replica, lets it run until point, and then without a crash point.
+func (e *episode) restartUntilCrash(point crashpoint.Point, write func()) {
 	node := e.cluster.Replicas[0]
 	environment := node.Environment
 	node.Kill()
 	node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(point))
 	testsupport.RequireNoError(e.T, node.Start())
 	node.Environment = environment
-	e.writeAroundMigration(fmt.Sprint("crash_", index))
+	write()
 	pgtest.WaitUntil(e.T, "the replica has reached the crash point "+string(point), func() bool { return !node.IsRunning() })
 	testsupport.RequireNoError(e.T, node.Start())
 	e.cluster.CompareTables(e.T)
+}
+
+// crashDuringRecovery kills the replica with a queue of several commits, and again after recovery has applied the first.
+func (e *episode) crashDuringRecovery() {
+	const recoveryMessage = "applying deferred changes"
+	store := e.holdDeferredQueue("held_for_recovery")
+	e.writeAroundMigration("recovery_crash")
+	testsupport.RequireNoError(e.T, e.connectFreshReader("postgres").runQuery(e.Context(), "TABLE other").err)
+	// Only the running call keeps waiting. The flush makes the queue durable.
+	pgtest.Exec(e.T, store, "SET synchronous_commit = on; "+releaseLaterCallsSQL)
+	recoveryCount := e.countLogLines(recoveryMessage)
+	e.restartUntilCrash(crashpoint.AfterDeferredCommit, func() {})
+	if count := e.countLogLines(recoveryMessage) - recoveryCount; count < 2 {
+		e.Errorf("the replica has recovered a queue %d times, expected at least 2", count)
+	}
+	pgtest.Exec(e.T, e.cluster.ConnectStore(e.T, 0), "DELETE FROM slipstream.test_hold; "+waitForReleaseSQL)
+}
+
+// deadlockLeaderWithQueue makes each of the two wait for a lock of the other. The store's own detection is disabled, as for a prepared transaction's lock.
+func (e *episode) deadlockLeaderWithQueue() {
+	pgtest.Exec(e.T, e.cluster.ConnectStore(e.T, 0), `
+		CREATE FUNCTION slipstream.lock_deferred_table() RETURNS trigger LANGUAGE plpgsql SET deadlock_timeout = '1h' AS $$ BEGIN
+			PERFORM pg_advisory_xact_lock(1); LOCK public.first_altered IN ACCESS SHARE MODE; RETURN NULL;
+		END $$;
+		CREATE TRIGGER lock AFTER INSERT ON archive.event EXECUTE FUNCTION slipstream.lock_deferred_table();
+		ALTER TABLE archive.event ENABLE ALWAYS TRIGGER lock`)
+	store := e.holdDeferredQueue("held_for_deadlock")
+	waitForLock := func(condition string) {
+		pgtest.WaitUntil(e.T, "first_altered has a lock with "+condition, func() bool {
+			return pgtest.QueryValue[bool](e.T, store, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'public.first_altered'::regclass AND "+condition+")")
+		})
+	}
+	waitForLock("mode = 'AccessExclusiveLock' AND granted")
+	e.runControlStatement("INSERT INTO archive.event VALUES (1)")
+	waitForLock("NOT granted")
+	pgtest.Exec(e.T, store, "DELETE FROM slipstream.test_hold")
+	e.cluster.CompareTables(e.T)
+	if e.countLogLines("deadlocked with the leader") == 0 {
+		e.Error("the replica has logged no deadlock")
+	}
+}
+
+func (e *episode) countLogLines(text string) int {
+	log, err := os.ReadFile(e.cluster.Replicas[0].LogPath())
+	testsupport.RequireNoError(e.T, err)
+	return strings.Count(string(log), text)
 }
 
 // crashStoreDuringDeferral leaves recovery a queue of several commits.
@@ -250,8 +311,7 @@ func (e *episode) crashStoreDuringDeferral() {
 		e.Errorf("%d commits are deferred, expected at least 8", count)
 	}
 	// Only the running call keeps waiting. The flush makes the queue durable.
-	pgtest.Exec(e.T, store, `SET synchronous_commit = on;
-		CREATE OR REPLACE FUNCTION slipstream.wait_for_release() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
+	pgtest.Exec(e.T, store, "SET synchronous_commit = on; "+releaseLaterCallsSQL)
 	testsupport.RequireNoError(e.T, e.cluster.Replicas[0].KillStore())
 	e.cluster.CompareTables(e.T)
 }

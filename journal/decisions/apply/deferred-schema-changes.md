@@ -65,6 +65,8 @@ Displaying constraints then added large statements, which were planned again eac
 - That the later arrival came from the audits. Large single commands showed no such difference on either source.
 - That a load's rows have the table's layout unless it has stored generated columns. They include virtual ones too. PostgreSQL's regression scripts found it, as a seed.
 - That a series could be recognized by the leader's time alone. The audits after one slow command then began a useless deferral, so several commits must also be waiting.
+- That any stream of up to 64 MiB could go to the queue. That lost the omission of [superseded rows](../../bugs/definitions/superseded-work.md): 40 iterations of `CREATE TABLE AS` and `DROP TABLE`
+  took 160 reconciliations. Such a loop now stays a stream, unless a deferral has already begun.
 
 ## Not built
 
