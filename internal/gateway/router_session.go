@@ -38,7 +38,7 @@ type routerSession struct {
 	settingChanges
 
 	// These describe the requests since the last report.
-	lacksSnapshot, awaitsTableCopy, hasReadCatalog, hasReadTypes bool
+	lacksSnapshot, awaitsTableCopy, awaitsDeferredChanges, hasReadCatalog, hasReadTypes bool
 }
 
 func (r *routerSession) isActive() bool { return r.hello.Purpose == routerlink.PurposeSession }
@@ -216,7 +216,7 @@ func (s *session) reportToRouter() {
 	}
 	report := routerlink.Report{Failure: s.classifyFailure(), HasReadCatalog: r.hasReadCatalog, HasReadTypes: r.hasReadTypes}
 	report.NeedsPrimary = s.needsPrimary()
-	r.lacksSnapshot, r.awaitsTableCopy, r.hasReadCatalog, r.hasReadTypes = false, false, false, false
+	r.lacksSnapshot, r.awaitsTableCopy, r.awaitsDeferredChanges, r.hasReadCatalog, r.hasReadTypes = false, false, false, false, false
 	r.hasLocalSettings = r.hasLocalSettings && s.transaction.isExplicit
 	if r.hasChangedSettings && !s.transaction.isExplicit {
 		s.exportSettings(&report)
@@ -253,6 +253,8 @@ func (s *session) classifyFailure() routerlink.Failure {
 		return routerlink.FailureNone
 	case s.errorCode == pgerrcode.SnapshotTooOld:
 		return routerlink.FailureStale
+	case s.errorCode == pgerrcode.SerializationFailure && s.router.awaitsDeferredChanges:
+		return routerlink.FailureMissing
 	case s.errorCode == pgerrcode.SerializationFailure:
 		return routerlink.FailureConflict
 	case s.errorCode == pgerrcode.ObjectNotInPrerequisiteState, s.router.lacksSnapshot, slices.Contains(storageErrorCodes, s.errorCode):

@@ -375,7 +375,7 @@ func (s *session) fail(err *pgwire.Error) {
 		s.drain()
 	}
 	if !s.hasError {
-		s.hasError, s.errorCode = true, err.Code
+		s.hasError, s.errorCode, s.router.awaitsDeferredChanges = true, err.Code, err == errDeferredChanges
 		s.clientOutput = err.AppendResponse(s.clientOutput, "ERROR")
 	}
 }
