@@ -53,6 +53,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
 	}
 	s.noteEffects(request)
+	s.removeReplicaStatements(request)
 	span.output = span.unnamed.appendRequest(span.output[:0], request, span.isSkipping)
 	// A backend ignores a Sync during COPY FROM, unless that fails early. The router has to know which answers follow.
 	withholdsSync := isExtended && end == endReady && c.backend.effects.HasCopy && span.unnamed.hasPendingMessages()

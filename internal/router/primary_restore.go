@@ -3,6 +3,7 @@ package router
 import (
 	"iter"
 	"maps"
+	"regexp"
 	"slices"
 	"unique"
 
@@ -87,10 +88,17 @@ func (s *session) restoreStatementsOnPrimary(c *connection) error {
 			return err
 		}
 	}
+	replicaStatements := &s.primary.replicaStatements
+	for name, definition := range replicaStatements.statements {
+		if s.findStatement(name) != definition {
+			replicaStatements.setStatement(name, routerlink.Definition{})
+		}
+	}
 	missingNames := map[routerlink.Settings][]string{}
 	for _, state := range []*sessionState{&s.state, &s.primary.statements} {
 		for name, definition := range state.statements {
-			if settings := definition.Value().Settings; !c.state.hasStatement(name) && (state != &s.state || !s.primary.statements.hasStatement(name)) {
+			if settings := definition.Value().Settings; !c.state.hasStatement(name) && !replicaStatements.hasStatement(name) &&
+				(state != &s.state || !s.primary.statements.hasStatement(name)) {
 				missingNames[settings] = append(missingNames[settings], name)
 			}
 		}
@@ -136,12 +144,38 @@ func (s *session) prepareOnPrimary(c *connection, names []string) (rest []string
 			c.state.setStatement(name, definition)
 			continue
 		}
+		if result.err != nil && !s.primary.statements.hasStatement(name) && positionCallPattern.MatchString(getSourceText(definition.Source)) {
+			s.primary.replicaStatements.setStatement(name, definition)
+			continue
+		}
 		s.setPrimaryStatement(c, name, routerlink.Definition{})
 		if _, err := s.runOneOnBackend(c, pgwire.AppendMessage(pgwire.AppendMessage(nil, 'C', "S", name, pgwire.Terminator), 'S')); err != nil {
 			return nil, err
 		}
 	}
 	return names[count:], nil
+}
+
+var positionCallPattern = regexp.MustCompile(`(?i)slipstream"?\s*\.\s*"?position`)
+
+// removeReplicaStatements drops the statements that messages to the primary close or deallocate, and that no export can miss there.
+func (s *session) removeReplicaStatements(messages []byte) {
+	replicaStatements := &s.primary.replicaStatements
+	if len(replicaStatements.statements) == 0 {
+		return
+	}
+	found := s.classifyRequests(messages)
+	for message := range pgwire.SplitMessages(messages) {
+		if fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] == 'C' && fields.ReadUint8() == 'S' {
+			found.StatementNames = append(found.StatementNames, string(fields.ReadName()))
+		}
+	}
+	for name, definition := range replicaStatements.statements {
+		if (found.ResetsSession || slices.Contains(found.StatementNames, name)) && s.state.statements[name] == definition {
+			replicaStatements.setStatement(name, routerlink.Definition{})
+			s.state.setStatement(name, routerlink.Definition{})
+		}
+	}
 }
 
 // addStatementEffects covers the session's statements that the client can run on c without sending their text.

@@ -34,6 +34,8 @@ type primarySession struct {
 	// of those that a replica accepts.
 	statements       sessionState
 	sharesStatements bool
+	// replicaStatements has those of the session's state that call slipstream.position(), which the primary has refused to prepare.
+	replicaStatements sessionState
 	// refusedSettings are the latest that a replica has not accepted.
 	refusedSettings unique.Handle[routerlink.Settings]
 

@@ -66,6 +66,8 @@ func TestWrites(t *testing.T) {
 		namedTest{"own writes", testOwnWrites},
 		namedTest{"settings", testSettingsFollowWrites},
 		namedTest{"statements", testStatementsFollowWrites},
+		namedTest{"statements with the position", testPositionStatementSurvivesWrites},
+		namedTest{"statements of a locked table", testWriteBesideLockedTableOfAStatement},
 		namedTest{"pins", testPinsToPrimary},
 		namedTest{"notifications", testNotifications},
 		namedTest{"copy", testCopyFrom},
