@@ -21,7 +21,7 @@ func TestDeferredTableFallsBackToThePrimary(t *testing.T) {
 		END $$;
 		CREATE TRIGGER hold BEFORE DELETE ON slipstream.deferred_change EXECUTE FUNCTION slipstream.wait_for_release();
 		ALTER TABLE slipstream.deferred_change ENABLE ALWAYS TRIGGER hold`)
-	reader := f.connect(t, "options=-c slipstream.max_staleness=1h")
+	reader := f.connect(t, "options=-c slipstream.max_staleness=1h -c slipstream.wait_timeout=0")
 	reader.expect("ALTER TABLE counter ADD added int DEFAULT 7", "I")
 	pgtest.WaitUntil(t, "the replica answers for another table", func() bool { return reader.query(onReplica+", count(*) FROM event") == "t 0 I" })
 	reader.expect(onReplica+", added FROM counter", "f 7 I")
