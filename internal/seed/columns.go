@@ -25,6 +25,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 		return err
 	}
 	var values []string
+	var restoreStatements string
 	for index, column := range table.Columns {
 		staging, selectList := fmt.Sprint("pg_temp.column_", index), "ctid, "+pgx.Identifier{column}.Sanitize()
 		value := "(SELECT value FROM " + staging + " WHERE source_tid = copied.source_tid)"
@@ -36,13 +37,17 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 			staging, selectList, table.QualifiedName())); err != nil {
 			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
 		}
+		restoreSQL, err := removeModifiers(ctx, store, staging)
+		if err != nil {
+			return err
+		}
 		isBinary := table.CanCopyAsBinary(index) && (allowsBinary || table.HasInexactText[index])
 		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, isBinary); err != nil {
 			return err
 		}
-		values = append(values, value)
+		values, restoreStatements = append(values, value), restoreStatements+restoreSQL
 	}
-	tag, err := store.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.column_0 copied",
+	tag, err := store.Exec(ctx, restoreStatements+fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.column_0 copied",
 		target.QualifiedName(), table.ColumnList(), strings.Join(values, ", ")))
 	if err != nil {
 		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, err))

@@ -37,6 +37,8 @@ type frozenWriter struct {
 	mutex sync.Mutex
 	// conn is nil between two pieces.
 	conn *pgx.Conn
+	// restoreSQL is the present piece's result of removeModifiers.
+	restoreSQL string
 	// hasRows is set once a piece has ended.
 	hasRows bool
 	// isClosed is set by close and after the first error.
@@ -77,7 +79,9 @@ func (w *frozenWriter) beginPiece(ctx context.Context) (err error) {
 	if w.hasRows {
 		statements = fmt.Sprintf(beginLaterPieceSQL, w.storeOID, w.tableName)
 	}
-	_, err = w.conn.Exec(ctx, statements)
+	if _, err = w.conn.Exec(ctx, statements); err == nil {
+		w.restoreSQL, err = removeModifiers(ctx, w.conn, w.tableName)
+	}
 	return err
 }
 
@@ -91,7 +95,7 @@ func (w *frozenWriter) endPiece(ctx context.Context, inspect func(*pgx.Conn) err
 	} else if w.conn == nil {
 		return nil
 	}
-	statement := "COMMIT"
+	statement := w.restoreSQL + "COMMIT"
 	if w.hasRows {
 		statement = "ROLLBACK"
 	}

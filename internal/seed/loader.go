@@ -90,6 +90,8 @@ type tableLoad struct {
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint and mayHaveSolid are set once a copied row can have a value for which scan.Reader's HasNaNPoint or HasSolid holds.
 	mayHaveNaNPoint, mayHaveSolid atomic.Bool
+	// hasViolatedModifier is set after errViolatedModifier.
+	hasViolatedModifier atomic.Bool
 	// valueRefusal is set by searchChangedValues.
 	valueRefusal atomic.Pointer[string]
 	// fieldSum is the total of the fieldHashers of those ranges.
@@ -509,6 +511,9 @@ func (l *loader) writeRange(ctx context.Context, reader *scan.Reader, store *pgx
 	})
 	if err == nil {
 		table.addWritten(task.blocks, sums)
+	} else if errors.Is(err, errViolatedModifier) {
+		table.hasViolatedModifier.Store(true)
+		return l.writeRange(ctx, reader, store, task, copyRows)
 	}
 	return err
 }
@@ -621,13 +626,15 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	if err != nil {
 		return 0, err
 	}
-	copyRows := newRowCopier(target.conn)
-	if table.frozen != nil {
-		copyRows = table.frozen.copyRows
+	copyRows, detector, err := target.chooseRowCopier(ctx, table, isBinary)
+	if err != nil {
+		return 0, err
 	}
 	hasher := l.newFieldHasher(table, isBinary)
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher)
-	if err == nil {
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher, detector)
+	if detector.isFound && !errors.Is(err, scan.ErrTableChanged) {
+		return 0, errViolatedModifier
+	} else if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
 	return hasher.sum, err

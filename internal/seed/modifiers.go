@@ -10,39 +10,32 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/zeebo/xxh3"
 
-	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/sqltext"
 )
 
-// A write to a catalog changes a type modifier without converting the stored values, and the store's input functions convert them.
-// Such a write causes a seed. So a copy compares the bytes that the store sends for each column with a modifier with those that it has received.
+// The store's input functions convert a value that violates the type modifier of a domain or of an attribute: see package typemod.
+// So a copy compares the bytes that the store sends for each column with a modifier with those that it has received.
 // Bytes also differ in the OIDs inside a container, and after a copy as text. Only then do both servers hash the values' text.
 
-const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_attribute " +
-	"or by a trigger such as moddatetime; remove the type's modifier, or rewrite the column with ALTER COLUMN TYPE ... USING, through text"
+const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_type " +
+	"or pg_attribute; remove the type's modifier, or rewrite the column with ALTER COLUMN TYPE ... USING, through text"
 
 // fieldHasher receives the rows of a binary COPY, one for each call. Its sum does not depend on their order.
 type fieldHasher struct {
 	// isHashed selects fields by their index.
 	isHashed []bool
 	sum      uint64
-	hasRows  bool
-	values   []change.Value
+	splitter fieldSplitter
 }
 
 func (h *fieldHasher) Write(row []byte) (int, error) {
 	if len(h.isHashed) == 0 {
 		return len(row), nil
 	}
-	offset := 2 // The number of fields precedes them, and the file's header precedes the first row.
-	if !h.hasRows {
-		offset, h.hasRows = 21, true
-	}
-	h.values, _ = change.Tuple(row[min(offset, len(row)):]).SplitPrefix(h.values[:0], len(h.isHashed)) // The store rejects a malformed row.
-	for index, value := range h.values {
+	for index, value := range h.splitter.splitRow(row, len(h.isHashed)) {
 		if h.isHashed[index] {
 			h.sum += xxh3.Hash(value)
 		}

@@ -7,10 +7,10 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
+func TestValueThatViolatesItsTypeModifierIsCopiedOrRefused(t *testing.T) {
 	t.Parallel()
 	var fixture string
-	reasons := map[string]string{}
+	reasons, copiedTables := map[string]string{}, []string{"nested_intact", "listed", "fields", "spaced"}
 	for format, extraType := range map[string]string{"binary": "int", "text": "aclitem"} {
 		for column, increase := range map[string]int{"amount": 2, "code": 1, "moment": -2, "intact": 0} {
 			table := format + "_" + column
@@ -18,12 +18,10 @@ func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
 				ALTER TABLE %[1]s DROP dropped; INSERT INTO %[1]s VALUES (1, NULL, 1.5, 0, E'\t', '1999-01-01 00:00:00.1234+00', '01:02:03.4+05'),
 					(2, NULL, 'NaN', -7, 'äöü', 'infinity', NULL), (3, NULL, NULL, NULL, NULL, '-infinity', '24:00');
 				UPDATE pg_attribute SET atttypmod = atttypmod + %[3]d WHERE attrelid = '%[1]s'::regclass AND attname = '%[4]s';`, table, extraType, increase, column)
-			if increase != 0 {
-				reasons[table] = column + ".* lacks the scale"
-			}
+			copiedTables = append(copiedTables, table)
 		}
 	}
-	for _, table := range []string{"listed", "priced", "ranged", "multiranged", "fields", "spaced"} {
+	for _, table := range []string{"priced", "ranged", "multiranged"} {
 		reasons[table] = "lacks the scale"
 	}
 	f := newFixture(t, fixture+`CREATE DOMAIN prices AS numeric(10, 2)[]; CREATE DOMAIN price AS numeric(10, 2);
@@ -40,7 +38,7 @@ func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
 		CREATE TABLE signed (id int PRIMARY KEY, extra aclitem, ratio float8); INSERT INTO signed VALUES (1, NULL, '-NaN');
 		UPDATE pg_type SET typtypmod = typtypmod + 2 WHERE typname = 'price'; UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'`, nil)
 	storeConn := f.runSeedWithUnreadableTables(t, reasons)
-	f.compareTables(t, storeConn, "binary_intact", "text_intact", "nested_intact")
+	f.compareTables(t, storeConn, copiedTables...)
 	if actual := pgtest.QueryValue[string](t, storeConn, "SELECT encode(float8send(ratio), 'hex') FROM public.signed"); actual != "fff8000000000000" {
 		t.Errorf("a negative NaN beside a column without a binary format has the bytes %s", actual)
 	}
@@ -51,7 +49,7 @@ func TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat(t *testing.T) {
 	fixture := `CREATE TYPE offer AS (dropped int, note text, net numeric(10, 2));
 		CREATE TYPE entry AS (dropped int, note text, amount numeric(10, 2), codes char(3)[], code char(4), moment timestamp(1));
 		ALTER TYPE offer DROP ATTRIBUTE dropped; ALTER TYPE entry DROP ATTRIBUTE dropped; CREATE TYPE invoice AS (lines entry[], main entry);`
-	reasons, intactTables := map[string]string{}, []string{}
+	reasons, copiedTables := map[string]string{}, []string{}
 	// aclitem has no binary format, and the text of a box is inexact.
 	for format, extraColumns := range map[string]string{"binary": "", "text": ", extra aclitem", "columnwise": ", extra aclitem, area box"} {
 		fixture += fmt.Sprintf(`CREATE TABLE %[1]s_composite (id int PRIMARY KEY, value offer %[2]s); INSERT INTO %[1]s_composite VALUES (1, ('a,"b', 1.5));
@@ -61,11 +59,11 @@ func TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat(t *testing.T) {
 			INSERT INTO %[1]s_intact SELECT n, ARRAY[(ARRAY[entry, NULL, '(,,,,)'], entry)::invoice, '({},)', '(,)'], '{"(1.5,)",NULL}', '[2:2][0:1]={{NaN,1}}'
 			FROM unnest(ARRAY['', 'NULL', E'\\"\t', '{},', '(ä)', '""', '\N']) WITH ORDINALITY u(code, n),
 				LATERAL (SELECT (code, n, ARRAY[left(code, 3), NULL], code, '0044-03-15 12:00:00.5 BC')::entry) l(entry);`, format, extraColumns)
-		for _, suffix := range []string{"_composite", "_composites", "_array"} {
+		for _, suffix := range []string{"_composite", "_composites"} {
 			reasons[format+suffix] = "lacks the scale"
 		}
-		intactTables = append(intactTables, format+"_intact")
+		copiedTables = append(copiedTables, format+"_intact", format+"_array")
 	}
 	f := newFixture(t, fixture+"UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'", nil)
-	f.compareTables(t, f.runSeedWithUnreadableTables(t, reasons), intactTables...)
+	f.compareTables(t, f.runSeedWithUnreadableTables(t, reasons), copiedTables...)
 }

@@ -75,7 +75,7 @@ func (d *tableDefinition) buildGeneratedComparison(built *rowStatement, key stat
 	var written []string
 	var condition string
 	if key.kind == rowset.Insert {
-		written = d.addAllColumns(built, len(d.key))
+		written = d.addAssignedColumns(built)
 	} else {
 		condition = d.addKeyCondition(built, key)
 	}

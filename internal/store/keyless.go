@@ -88,9 +88,9 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 }
 
 func (d *tableDefinition) addCollatedColumns(built *rowStatement) []string {
-	values := d.addAllColumns(built, 0)
+	values := make([]string, len(d.columns))
 	for index, listed := range d.columns {
-		values[index] += listed.Collation // That of its domain can be nondeterministic, and give another hash.
+		values[index] = built.addColumn(listed, index) + listed.Collation // That of its domain can be nondeterministic, and give another hash.
 	}
 	return values
 }

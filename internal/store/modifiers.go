@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -15,6 +16,8 @@ import (
 type columnModifier struct {
 	typemod.Modifier
 	index int
+	// isViolated is set, under the definition's mutex, once a row has had a value that the column's own modifier would convert.
+	isViolated atomic.Bool
 }
 
 // loadModifiers takes and returns maps by the tables' OIDs.
@@ -32,13 +35,53 @@ func (s *session) loadModifiers(ctx context.Context, columns map[uint32][]column
 func (d *tableDefinition) selectModifiers(modifiers []typemod.Modifier) (selected []columnModifier) {
 	for _, modifier := range modifiers {
 		if index := slices.IndexFunc(d.columns, func(candidate column) bool { return candidate.Name == modifier.Column && candidate.IsBinary }); index >= 0 {
-			selected = append(selected, columnModifier{modifier, index})
+			selected = append(selected, columnModifier{Modifier: modifier, index: index})
 		}
 	}
 	return selected
 }
 
-// checkModifiers rejects a row with a value that the store would convert. The copy that follows refuses the table while the primary has it.
+// recordViolation makes all later statements write the modifier's column unconverted.
+func (d *tableDefinition) recordViolation(modifier *columnModifier) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clear(d.statements)
+	modifier.isViolated.Store(true)
+}
+
+// hasViolatedModifier reports whether COPY could convert a value.
+func (d *tableDefinition) hasViolatedModifier() bool {
+	for index := range d.modifiers {
+		if d.modifiers[index].isViolated.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// addAssignedColumn is rowStatement.addColumn for a value that is written to the column at columnIndex. An assignment does not convert
+// an expression that already has the column's modifier, and a column definition list declares one without applying it.
+func (d *tableDefinition) addAssignedColumn(built *rowStatement, columnIndex, valueIndex int) string {
+	value := built.addColumn(d.columns[columnIndex], valueIndex)
+	for index := range d.modifiers {
+		if modifier := &d.modifiers[index]; modifier.index == columnIndex && modifier.isViolated.Load() {
+			return fmt.Sprintf("(SELECT declared.value FROM unnest(ARRAY[ROW(%s)]) AS declared(value %s))", value, modifier.ColumnType)
+		}
+	}
+	return value
+}
+
+func (d *tableDefinition) addAssignedColumns(built *rowStatement) []string {
+	values := make([]string, len(d.columns))
+	for index := range d.columns {
+		// The rows of a keyless table have no key columns before their columns.
+		values[index] = d.addAssignedColumn(built, index, len(d.key)+index)
+	}
+	return values
+}
+
+// checkModifiers precedes the statements for operations. It rejects a row with a value that the store cannot write unconverted.
+// The copy that follows refuses the table while the primary has it.
 func checkModifiers(operations []rowset.Operation) error {
 	pooled := valuesPool.Get().(*[]change.Value)
 	defer valuesPool.Put(pooled)
@@ -51,7 +94,11 @@ func checkModifiers(operations []rowset.Operation) error {
 		for _, row := range operation.Rows {
 			*pooled, _ = row.Values.Split((*pooled)[:0]) // The builder has validated the tuple.
 			for index := range definition.modifiers {
-				if modifier := &definition.modifiers[index]; modifier.Converts((*pooled)[modifier.index]) {
+				switch modifier := &definition.modifiers[index]; {
+				case modifier.isViolated.Load() || !modifier.Converts((*pooled)[modifier.index]):
+				case modifier.ColumnType != "":
+					definition.recordViolation(modifier)
+				default:
 					return &rowset.TableError{Table: definition.id, Err: schema.NewRejectedRowError(definition.id,
 						fmt.Errorf("a value of column %q of table %s violates its type modifier", modifier.Column, definition.name))}
 				}

@@ -177,7 +177,8 @@ func (s *session) addInsert(operation *rowset.Operation) {
 	if !definition.isShadow {
 		s.store.inserts.RecordInsert(definition.storeOID, operation)
 	}
-	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 && operation.CountBytes() < minCopyBytes {
+	if definition.copyStatement == nil || definition.hasViolatedModifier() ||
+		rowCount < minCopyRows && len(definition.columns) > 0 && operation.CountBytes() < minCopyBytes {
 		s.addArrayStatement(operation, byKey, nil)
 		return
 	}

@@ -115,8 +115,7 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 	case key.lookup == listOtherGenerated:
 		d.buildGeneratedComparison(built, key)
 	case kind == rowset.Insert:
-		// The rows of a keyless table have no key columns before their columns.
-		values := d.addAllColumns(built, len(d.key))
+		values := d.addAssignedColumns(built)
 		built.description = "INSERT into " + d.name
 		built.sql = fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s",
 			d.name, strings.Join(d.listColumnNames(""), ", "), strings.Join(values, ", "), built.formatSource())
@@ -136,14 +135,6 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		d.buildUpdate(built, key)
 	}
 	return built
-}
-
-func (d *tableDefinition) addAllColumns(built *rowStatement, firstValueIndex int) []string {
-	values := make([]string, len(d.columns))
-	for index, source := range d.columns {
-		values[index] = built.addColumn(source, firstValueIndex+index)
-	}
-	return values
 }
 
 func (d *tableDefinition) listColumnNames(prefix string) []string {
@@ -172,7 +163,7 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 	newValues := make([]string, len(d.columns))
 	for index, assigned := range d.columns {
 		if (key.unchanged == "" || key.unchanged[index] == 0) && (key.kind == rowset.Move || !slices.Contains(d.key, index)) {
-			newValues[index] = built.addColumn(assigned, len(d.key)+index)
+			newValues[index] = d.addAssignedColumn(built, index, len(d.key)+index)
 			assignments = append(assignments, assigned.QuotedName+" = "+newValues[index])
 		}
 	}

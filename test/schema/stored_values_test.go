@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // expectStoredRows fails unless the replica has the primary's rows of table or, with a reason, refuses it for that.
@@ -91,8 +92,65 @@ func TestValueThatViolatesItsModifierIsNeverConverted(t *testing.T) {
 	waitForCopies(t, c)
 	expectStoredRows(t, c, "widened", "")
 	for _, table := range []string{"inserted", "updated", "loaded"} {
-		expectStoredRows(t, c, table, "amount")
+		expectStoredRows(t, c, table, "")
 	}
+}
+
+func TestTimestampsOfATriggerThatIgnoresTheirPrecisionAreExact(t *testing.T) {
+	t.Parallel()
+	definitions := map[string]string{
+		"keyed":     "id int PRIMARY KEY, moment timestamp(3)",
+		"timed":     "id int, moment timestamptz(0), PRIMARY KEY (moment, id)",
+		"keyless":   "id int, moment timestamptz(0)",
+		"numbered":  "id int GENERATED ALWAYS AS IDENTITY, moment timestamp(0), PRIMARY KEY (moment, id)",
+		"generated": "id int PRIMARY KEY, moment timestamptz(0), local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC') STORED",
+		"textual":   "id int PRIMARY KEY, moment timestamp(0), extra $type",
+		"large":     "id int PRIMARY KEY, moment timestamp(0), filler char(900) DEFAULT '', rounded timestamp(1) GENERATED ALWAYS AS (moment) STORED",
+	}
+	fixture := "CREATE EXTENSION moddatetime; CREATE EXTENSION seg;"
+	var tables []string
+	for table, definition := range definitions {
+		tables = append(tables, table)
+		fixture += fmt.Sprintf(`CREATE TABLE %[1]s (%s, note varchar(9));
+			CREATE TRIGGER touch BEFORE UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION moddatetime(moment);
+			INSERT INTO %[1]s (id, moment) OVERRIDING SYSTEM VALUE SELECT generate_series(1, 3000), 'epoch';
+			UPDATE %[1]s SET note = 'seeded' WHERE id <= 100;`, table, definition)
+	}
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		typeWithoutBinaryFormat := map[string]string{"pgoutput": "aclitem", "wal": "seg"}[source]
+		fixture := strings.ReplaceAll(fixture, "$type", typeWithoutBinaryFormat)
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: fixture, ReplicaArguments: []string{"--seed-method", "logical"}})
+		compareTables := func() {
+			t.Helper()
+			waitForCopies(t, c)
+			c.CompareTables(t)
+			for _, table := range tables {
+				expectStoredRows(t, c, table, "")
+			}
+		}
+		compareTables()
+		for _, script := range []string{
+			"UPDATE $t SET note = 'applied' WHERE id IN (1, 101); COMMIT; DELETE FROM $t WHERE id IN (2, 101)",
+			"INSERT INTO $t (id, moment) OVERRIDING SYSTEM VALUE SELECT -id, moment FROM $t WHERE id <= 100",
+			"CREATE TABLE $t_load AS SELECT id, moment FROM $t WHERE id <= 100",
+			"CREATE TEMPORARY TABLE $t_saved ON COMMIT DROP AS TABLE $t; TRUNCATE $t; INSERT INTO $t (id, moment) OVERRIDING SYSTEM VALUE SELECT id, moment FROM $t_saved",
+			"UPDATE $t SET note = 'all'",
+		} {
+			for _, table := range tables {
+				c.ExecPrimary(t, strings.ReplaceAll(script, "$t", table))
+			}
+			compareTables()
+		}
+		c.ExecPrimary(t, "ALTER TABLE keyed ALTER moment TYPE timestamp(4); UPDATE keyed SET note = 'wider' WHERE id = 3")
+		compareTables()
+		checkCommand(t, c, true, "", append([]string{"resync"}, tables...)...)
+		compareTables()
+		_, err := c.AddReplica()
+		testsupport.RequireNoError(t, err)
+		c.AwaitReady(t)
+		compareTables()
+		checkCommand(t, c, true, "tables are equal", "verify")
+	})
 }
 
 func TestModifiersFollowTheAttributesOfARowType(t *testing.T) {

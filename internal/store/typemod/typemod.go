@@ -1,7 +1,8 @@
 // Package typemod finds the values that a type modifier would pad, round or cut.
 //
-// A primary can hold them: a write to pg_attribute converts no stored value, and INSERT ... SELECT takes one unconverted to any column with
-// the same modifier. The store has no way to write them unconverted. It rejects those that the other built-in modifiers do not allow.
+// A primary can hold them: a C trigger can ignore the modifier, a write to pg_attribute converts no stored value, and INSERT ... SELECT takes one
+// unconverted to any column with the same modifier. The store writes them in that last way if the modifier is the column's own.
+// That of a domain or of an attribute is applied by the type's receive function, which nothing can prevent.
 package typemod
 
 import (
@@ -30,6 +31,8 @@ type Modifier struct {
 	TypeOID  uint32
 	Value    int32
 	Encoding string
+	// ColumnType is the column's type with this modifier. It is empty if the modifier belongs to a domain or to an attribute.
+	ColumnType string
 }
 
 var modifiedTypes = []uint32{
@@ -45,10 +48,10 @@ func MayHaveModifier(typeOID uint32) bool {
 }
 
 const listSQL = `
-WITH RECURSIVE part(table_oid, name, path, type_oid, modifier) AS (
-	SELECT attrelid, attname::text, '{}'::int[], atttypid, atttypmod FROM pg_attribute
+WITH RECURSIVE part(table_oid, name, path, type_oid, modifier, column_type) AS (
+	SELECT attrelid, attname::text, '{}'::int[], atttypid, atttypmod, CASE WHEN atttypmod >= 0 THEN format_type(atttypid, atttypmod) ELSE '' END FROM pg_attribute
 	WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped AND (atttypmod >= 0 OR atttypid >= 10000)
-	UNION ALL SELECT table_oid, name, path || step, inner_oid, inner_modifier
+	UNION ALL SELECT table_oid, name, path || step, inner_oid, inner_modifier, column_type
 	FROM part, LATERAL (SELECT * FROM pg_type WHERE oid = type_oid OFFSET 0) t, LATERAL (
 		SELECT '{}'::int[], typbasetype, typtypmod WHERE typtype = 'd'
 		UNION ALL SELECT '{-1}', typelem, modifier WHERE typtype <> 'd' AND typelem <> 0 AND typlen = -1
@@ -57,7 +60,7 @@ WITH RECURSIVE part(table_oid, name, path, type_oid, modifier) AS (
 		UNION ALL SELECT ARRAY[row_number() OVER (ORDER BY attnum)::int - 1], atttypid, atttypmod FROM pg_attribute
 			WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
 	) contained(step, inner_oid, inner_modifier))
-SELECT *, getdatabaseencoding()::text FROM part
+SELECT table_oid, name, path, type_oid, modifier, getdatabaseencoding()::text, column_type FROM part
 WHERE modifier >= 0 AND (type_oid = ANY ($2) OR (SELECT typname = 'geometry' AND typtype = 'b' FROM pg_type WHERE oid = type_oid))`
 
 // List returns the modifiers of tables, by their OIDs.

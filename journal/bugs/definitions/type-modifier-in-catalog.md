@@ -11,7 +11,7 @@ The first version missed the attributes of composite values, arrays that travel 
 
 **Still open.** The bounds of a range over a domain, and the fields of an `interval`, are not checked.
 
-**Tests.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`, `TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat`.
+**Tests.** `TestValueThatViolatesItsTypeModifierIsCopiedOrRefused`, `TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat`.
 
 **Cost.** A copy splits the rows of tables with such columns. That was not timed.
 
@@ -57,3 +57,24 @@ Such a change now increases the revision of every table that contains the type (
 **No catalog write is needed.** The trigger `moddatetime` ignores the precision of its column, so a `timestamp(3)` gets microseconds. Apply used to round them, and a seed refused the table.
 
 **Test.** `TestValueThatViolatesItsModifierIsNeverConverted` failed for an insert, an update and a load.
+
+## A column's own modifier no longer refuses its table
+
+`moddatetime` on a `timestamp(3)` is an ordinary schema, so a refusal was an outage. Both earlier rejections of keeping the values were wrong guesses:
+a receive function applies only the modifier that it is given, and the parser omits the cast of an expression that already has the column's modifier.
+
+| Path | Fix |
+|---|---|
+| Apply | Array parameters have no modifier, so keys were always exact. After the first violation in a column, its statements declare the modifier through a column definition list, and the table's inserts avoid `COPY`. Other tables run the same statements as before. |
+| A small load | The shadow table gets the modifiers in `pg_attribute` before the insert. That deleted its comparison. |
+| A seed's frozen writer, and a copy by column | The transaction has the table to itself, so it clears `atttypmod` during the `COPY`. |
+| Other ranges | They run concurrently, and would block each other on `pg_attribute`. A binary range is checked as it passes. From the first violation on, ranges go through a temporary table. A copy as text always does. |
+
+A logical seed from a peer takes the same paths, because a peer can now have such values.
+
+**Rejected, without a trial.** Always using the column definition list in apply: each `varchar(n)` would lose `COPY`. Copying a range by column after a violation: it reads the source once for each column.
+Removing the length cast from `pg_cast`: readers' casts would stop rounding.
+
+**What remains.** `domain_recv` and `record_recv` look up their own modifiers, so those still refuse the table, and both checks stay. The new paths were not timed.
+
+**Test.** `TestTimestampsOfATriggerThatIgnoresTheirPrecisionAreExact`.

@@ -27,11 +27,12 @@ $$;
 
 CREATE OR REPLACE FUNCTION slipstream.insert_shadow_rows(table_oid oid, shadow_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    -- The columns of a load have no type modifiers.
-    computed_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute a WHERE attrelid = table_oid AND NOT attisdropped AND (attgenerated = 's'
-        OR attgenerated = '' AND atttypmod >= 0 AND atttypmod <> (SELECT atttypmod FROM pg_attribute WHERE attrelid = shadow_oid AND attnum = a.attnum)));
+    computed_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND NOT attisdropped AND attgenerated = 's');
     has_difference boolean;
 BEGIN
+    -- The columns of a load have no type modifiers. An insert converts no value of a column that has the same modifier.
+    UPDATE pg_attribute s SET atttypmod = t.atttypmod FROM pg_attribute t
+    WHERE s.attrelid = shadow_oid AND t.attrelid = table_oid AND s.attnum = t.attnum AND t.attgenerated = '' AND s.atttypmod <> t.atttypmod;
     EXECUTE (SELECT format('INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM %s', table_oid::regclass, '(' || names || ')', names, shadow_oid::regclass) FROM (
         SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') c(names));
     IF computed_names IS NOT NULL THEN
