@@ -48,6 +48,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.MaxConnections), "max-connections", "maximum number of sessions; superusers of the primary get 3 more")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
 	flags.DurationVar(&config.CopySnapshotAge, "copy-snapshot-age", seed.DefaultMaxSnapshotAge, "time after which a seed or a table copy continues on a new snapshot of its source, so that vacuum can proceed there")
+	flags.Var((*sizeValue)(&config.CopyRangeBytes), "copy-range-bytes", "part of a table that a seed or a table copy reads under one lock (default 16 MiB)")
 	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	addMediumFlags(flags, &config.Medium)

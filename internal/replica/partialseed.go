@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -29,6 +30,9 @@ type partialSeed struct {
 	// Heartbeat follows a snapshot of the seed, and reveals a restore of the primary.
 	Heartbeat             wire.Heartbeat `json:"heartbeat"`
 	PermanentFailureCount int            `json:"permanent_failure_count"`
+	// IncludeTables and ExcludeTables have selected the tables that the seed copies.
+	IncludeTables []string `json:"include_tables"`
+	ExcludeTables []string `json:"exclude_tables"`
 }
 
 func (n *node) getPartialSeedPath() string { return filepath.Join(n.directory, "seeding.json") }
@@ -53,6 +57,11 @@ func (n *node) discardPartialSeed() error {
 func (s *supervisor) startPartialStore(ctx context.Context) (*partialSeed, error) {
 	partial := s.readPartialSeed()
 	if partial == nil {
+		return nil, s.discardPartialSeed()
+	}
+	// An operator excludes a table if the seed has filled the disk, or takes too long.
+	if !slices.Equal(partial.IncludeTables, s.config.Schema.IncludeTables) || !slices.Equal(partial.ExcludeTables, s.config.Schema.ExcludeTables) {
+		s.logger.Warn("the interrupted seed cannot be resumed", "reason", "--include-table or --exclude-table has changed")
 		return nil, s.discardPartialSeed()
 	}
 	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
@@ -83,7 +92,7 @@ func (s *supervisor) confirmPartialSeed(ctx context.Context, partial *partialSee
 
 // savePartialSeed is seed.Config.SaveState.
 func (s *supervisor) savePartialSeed(ctx context.Context, state seed.State, heartbeat *seedHeartbeat) error {
-	saved := partialSeed{State: state}
+	saved := partialSeed{State: state, IncludeTables: s.config.Schema.IncludeTables, ExcludeTables: s.config.Schema.ExcludeTables}
 	var err error
 	if saved.Heartbeat, err = heartbeat.wait(); err != nil {
 		return err

@@ -69,8 +69,9 @@ type Config struct {
 	QueueBytes                        int64
 	// ParallelRows and SegmentRows are ParallelChanges and SegmentChanges of apply.Config.
 	ParallelRows, SegmentRows int
-	// CopySnapshotAge is seed.Config.MaxSnapshotAge.
+	// CopySnapshotAge and CopyRangeBytes are seed.Config.MaxSnapshotAge and RangeBytes.
 	CopySnapshotAge time.Duration
+	CopyRangeBytes  int64
 	// MaxSchemaWork is that of apply.Config.
 	MaxSchemaWork time.Duration
 	// SegmentInterval is that of apply.Config.

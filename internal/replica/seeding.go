@@ -172,7 +172,7 @@ func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectForCopy, Progress: &n.seedProgress, Logger: n.logger,
 		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
-		VisitChanges:   n.newAuxiliaryRelayConfig("seed").VisitChanges, MaxSnapshotAge: n.config.CopySnapshotAge,
+		VisitChanges:   n.newAuxiliaryRelayConfig("seed").VisitChanges, MaxSnapshotAge: n.config.CopySnapshotAge, RangeBytes: n.config.CopyRangeBytes,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics seed.TableStatistics) error {
 			return fillfactor.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},

@@ -34,7 +34,7 @@ func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	table, err := reader.Describe(ctx, tablestate.Table{Schema: "a", Name: "item", Columns: []string{"id"}})
+	table, err := reader.Describe(ctx, tablestate.Table{Schema: "a", Name: "item", Columns: []string{"id"}}, scan.DefaultRangeBytes)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,6 +29,8 @@ import (
 const (
 	maxCopyWorkers = 8
 	maxStepWorkers = 4
+	// workersPerRange is the number of copy workers for each Config.RangeBytes of data.
+	workersPerRange = 4
 	// tablesPerReader is the number of tables for which describeTables opens another connection.
 	tablesPerReader = 50
 	// stepWorkDivisor is how many times faster than a table's copy an index build or a vacuum is
@@ -289,7 +291,7 @@ func (l *loader) describeTables(ctx context.Context, tables []tablestate.Table) 
 
 func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table tablestate.Table) (load *tableLoad, err error) {
 	load = &tableLoad{sourceName: l.source.name}
-	load.Table, err = reader.Describe(ctx, table)
+	load.Table, err = reader.Describe(ctx, table, l.config.RangeBytes)
 	isReplaced := l.source.tableOIDs != nil && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.source.tableOIDs[table.ID])
 	if isReplaced || errors.Is(err, scan.ErrTableChanged) || l.isLaterSnapshot && (pgclient.IsRowFailure(err) || err == nil && load.HasOtherColumns) {
 		load.Table, err = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}, nil
@@ -378,7 +380,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 		}
 	}
 	group, workerCtx := errgroup.WithContext(ctx)
-	for range min(len(queue.tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes>>22)+1) {
+	for range min(len(queue.tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes*workersPerRange/l.config.RangeBytes)+1) {
 		group.Go(func() error { return l.runCopyWorker(workerCtx, &queue, copied) })
 	}
 	err := group.Wait()

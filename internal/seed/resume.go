@@ -113,12 +113,14 @@ func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *table
 				return err
 			}
 		}
-		if record.Stage == stagePartial && record.Source == l.source.name && record.SourceVersion == table.sourceVersion {
+		// A table copy also has records of the tables that it has not begun. A repair would read the log for each.
+		hasRows := record.Stage == stagePartial && len(record.Blocks) > 0
+		if hasRows && record.Source == l.source.name && record.SourceVersion == table.sourceVersion {
 			if err = l.continueTable(ctx, store, table, record); !errors.Is(err, errUnrepairable) {
 				return err
 			}
 			table.repairKey = nil // Another snapshot could have the same result.
-		} else if record.Stage == stagePartial {
+		} else if hasRows {
 			err = fmt.Errorf("its rows are from other files of the %s", record.Source)
 		}
 		if err != nil {
@@ -182,7 +184,7 @@ func (l *loader) continueTable(ctx context.Context, store *pgx.Conn, table *tabl
 func (l *loader) openFrozenWriter(table *tableLoad, hasRows bool) {
 	_, isBinary := table.FormatSelectList()
 	table.frozen, table.pieceStart = nil, time.Time{}
-	if !l.isLive && !table.hasRejectedRange.Load() && (hasRows || table.Statistics.TotalBytes >= minFrozenBytes) && (isBinary || !slices.Contains(table.HasInexactText, true)) {
+	if !l.isLive && !table.hasRejectedRange.Load() && (hasRows || table.Statistics.TotalBytes >= min(minFrozenBytes, l.config.RangeBytes)) && (isBinary || !slices.Contains(table.HasInexactText, true)) {
 		table.frozen = &frozenWriter{connect: l.connectStore, tableName: table.QualifiedName(), storeOID: table.StoreOID, hasRows: hasRows}
 	}
 }

@@ -55,6 +55,8 @@ type Config struct {
 	VisitChanges func(ctx context.Context, history change.History, after, through change.Position, visit func(*change.Change) error) error
 	// MaxSnapshotAge is the time of copying after which a new snapshot is taken.
 	MaxSnapshotAge time.Duration
+	// RangeBytes is the amount of a table that one query reads.
+	RangeBytes int64
 	// SaveState, if set with VisitChanges, makes Run resumable. It returns once the log is known to continue the latest
 	// snapshot of AdmitSnapshot and the State of the previous call, and state is durable.
 	SaveState func(ctx context.Context, state State) error
@@ -73,6 +75,7 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	c.MaxSnapshotAge = cmp.Or(c.MaxSnapshotAge, DefaultMaxSnapshotAge)
+	c.RangeBytes = cmp.Or(c.RangeBytes, scan.DefaultRangeBytes)
 	if c.Progress == nil {
 		c.Progress = &Progress{}
 	}

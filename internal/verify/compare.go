@@ -98,7 +98,7 @@ func (c *comparer) compareTable(ctx context.Context, table tablestate.Table, cha
 
 func (c *comparison) run(ctx context.Context, table tablestate.Table) (result TableResult, err error) {
 	for side := range c.tables {
-		if c.tables[side], err = c.readers[side][0].Describe(ctx, table); err != nil {
+		if c.tables[side], err = c.readers[side][0].Describe(ctx, table, scan.DefaultRangeBytes); err != nil {
 			return result, err
 		}
 		if len(c.tables[side].ColumnTypes) != len(table.Columns) || !slices.Equal(c.tables[side].GeneratedColumns, c.tables[primarySide].GeneratedColumns) {

@@ -25,26 +25,26 @@ CREATE TABLE accounts (id bigint PRIMARY KEY, balance numeric(12, 2), doubled bi
 ALTER TABLE accounts ALTER document SET STORAGE EXTERNAL;
 CREATE INDEX accounts_balance ON accounts (balance);
 INSERT INTO accounts (id, balance, padding, document)
-SELECT i, i % 100, repeat('p', 1000), CASE WHEN i % 50 = 0 THEN repeat(md5(i::text), 200) END FROM generate_series(1, 60000) i;
-DELETE FROM accounts WHERE id < 6000 AND id % 2 = 1;`
+SELECT i, i % 100, repeat('p', 1000), CASE WHEN i % 20 = 0 THEN repeat(md5(i::text), 80) END FROM generate_series(1, 6000) i;
+DELETE FROM accounts WHERE id < 600 AND id % 2 = 1;`
 
 // otherTablesSQL creates a table of two ranges with a composite key, and a keyless one with duplicates.
 const otherTablesSQL = `
 CREATE TYPE region AS ENUM ('north', 'south');
 CREATE TABLE offices (region region, name varchar(20), padding text, PRIMARY KEY (name, region));
-INSERT INTO offices SELECT (enum_range(NULL::region))[1 + i % 2], 'it''s "\' || i / 2, repeat('p', 1000) FROM generate_series(1, 18000) i;
+INSERT INTO offices SELECT (enum_range(NULL::region))[1 + i % 2], 'it''s "\' || i / 2, repeat('p', 1000) FROM generate_series(1, 1800) i;
 CREATE TABLE visits (kind int); ALTER TABLE visits REPLICA IDENTITY FULL;
 INSERT INTO visits SELECT i % 3 FROM generate_series(1, 300) i;`
 
 // writeAccountsSQL takes a number that no other call has. It keeps the out-of-line values of the rows whose keys it changes.
 const writeAccountsSQL = `
-UPDATE accounts SET balance = balance + 1 WHERE id %% 997 = %[1]d %% 997;
-UPDATE accounts SET id = -id WHERE id IN (60000 - 50 * %[1]d, 50 * %[1]d, 30000 + 50 * %[1]d);
-DELETE FROM accounts WHERE id IN (2 + 4 * %[1]d, 59999 - 2 * %[1]d);
+UPDATE accounts SET balance = balance + 1 WHERE id %% 97 = %[1]d %% 97;
+UPDATE accounts SET id = -id WHERE id IN (6000 - 10 * %[1]d, 10 * %[1]d, 3000 + 10 * %[1]d);
+DELETE FROM accounts WHERE id IN (2 + 4 * %[1]d, 5999 - 2 * %[1]d);
 INSERT INTO accounts (id, balance) VALUES (100000 + %[1]d, 0.5);`
 
 const writeOtherTablesSQL = `
-UPDATE offices SET name = 'moved ' || %[1]d WHERE name = 'it''s "\' || 8000 - %[1]d;
+UPDATE offices SET name = 'moved ' || %[1]d WHERE name = 'it''s "\' || 800 - %[1]d;
 UPDATE offices SET padding = left(padding, 900) WHERE name = 'it''s "\' || %[1]d;
 INSERT INTO visits VALUES (%[1]d %% 3), (1); DELETE FROM visits WHERE ctid = (SELECT min(ctid) FROM visits);`
 
@@ -55,7 +55,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options clustertest.Options) testCluster {
-	options.ReplicaArguments = append(options.ReplicaArguments, "--copy-snapshot-age=1ms")
+	options.ReplicaArguments = append(options.ReplicaArguments, "--copy-snapshot-age=1ms", "--copy-range-bytes=1600KiB")
 	return testCluster{clustertest.Start(t, options), t}
 }
 

@@ -58,6 +58,8 @@ func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
 		CREATE TABLE untouched (LIKE retyped INCLUDING ALL); INSERT INTO untouched TABLE retyped;
 		CREATE TABLE dropped (LIKE retyped INCLUDING ALL); INSERT INTO dropped TABLE retyped;
 		CREATE TABLE truncated (LIKE retyped INCLUDING ALL); INSERT INTO truncated TABLE retyped;
+		CREATE TABLE wider_key (LIKE retyped INCLUDING ALL); INSERT INTO wider_key TABLE retyped;
+		CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE default_partition PARTITION OF parent DEFAULT;
 		CREATE TABLE first_name (LIKE retyped INCLUDING ALL); INSERT INTO first_name VALUES (1, 1);
 		CREATE TABLE second_name (LIKE retyped INCLUDING ALL); INSERT INTO second_name VALUES (2, 2)`)
 	c.runUntilCrash(replica, crashpoint.AfterCopyRecord+":2")
@@ -68,8 +70,12 @@ func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
 		ALTER TABLE retyped ALTER value TYPE float4; ALTER TABLE widened ADD added int; UPDATE widened SET added = 5;
 		DROP TABLE dropped; TRUNCATE truncated; INSERT INTO truncated VALUES (2, 2);
 		ALTER TABLE first_name RENAME TO other; ALTER TABLE second_name RENAME TO first_name; ALTER TABLE other RENAME TO second_name;
+		ALTER TABLE wider_key DROP CONSTRAINT wider_key_pkey, ADD PRIMARY KEY (id, value); INSERT INTO wider_key VALUES (1, 8);
+		CREATE TABLE temporary_partition PARTITION OF parent FOR VALUES IN (1);
 		CREATE TABLE created (id int PRIMARY KEY); INSERT INTO created VALUES (1);
 		DELETE FROM accounts WHERE id = 2`)
+	// Apply creates this partition while the default one has the later row.
+	c.ExecPrimary(t, "DROP TABLE temporary_partition; INSERT INTO parent VALUES (1)")
 	c.ExecPrimary(t, "CLUSTER accounts USING accounts_balance")
 	// The primary crashes while the seed waits for its next snapshot.
 	pgtest.Exec(t, c.ConnectPrimary(t), "BEGIN; CREATE TABLE uncommitted (id int PRIMARY KEY)")
@@ -83,14 +89,17 @@ func TestSchemaChangesBetweenSnapshotsCostOnlyTheirTables(t *testing.T) {
 	c.expectLogLines(replica, 0, tableCopyMessage, "public.untouched")
 }
 
-// A restored primary, a lost log and lost files all have this result.
-func TestSeedStartsAgainWithoutItsLog(t *testing.T) {
+func TestSeedStartsAgainWithOtherTablesOrWithoutItsLog(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
 	replica, relay := c.Replicas[0], c.Relays[0]
 	c.emptyReplica(replica)
 	c.ExecPrimary(t, otherTablesSQL)
-	c.runUntilCrash(replica, crashpoint.AfterCopyRecord+":2")
+	c.runUntilCrash(replica, crashpoint.AfterCopyRecord)
+	replica.Arguments = append(replica.Arguments, "--exclude-table=visits")
+	c.runUntilCrash(replica, crashpoint.AfterCopyRecord)
+	c.expectLogLines(replica, 2, seedStartMessage)
+
 	c.ExecPrimary(t, "DELETE FROM offices WHERE name LIKE '%7'")
 	c.require(relay.Stop())
 	conn := c.ConnectPrimary(t)
@@ -101,8 +110,8 @@ func TestSeedStartsAgainWithoutItsLog(t *testing.T) {
 	c.require(os.RemoveAll(relay.DataDirectory))
 	c.require(relay.Start())
 	c.require(replica.Start())
-	c.CompareTables(t)
-	c.expectLogLines(replica, 2, seedStartMessage)
+	c.CompareTables(t, "public.visits")
+	c.expectLogLines(replica, 3, seedStartMessage)
 	if _, err := os.Stat(filepath.Join(replica.DataDirectory, "seeding.json")); err == nil {
 		t.Error("the seeded replica still has seeding.json")
 	}

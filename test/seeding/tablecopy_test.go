@@ -22,9 +22,10 @@ func startWithMissingTable(t *testing.T, name, creationSQL string) testCluster {
 
 func TestTableCopyResumes(t *testing.T) {
 	t.Parallel()
-	c := startWithMissingTable(t, "accounts", accountsSQL)
+	c := startWithMissingTable(t, "accounts*", accountsSQL+`
+		CREATE TABLE accounts_log AS SELECT id, padding FROM accounts LIMIT 2000; ALTER TABLE accounts_log REPLICA IDENTITY FULL`)
 	replica := c.Replicas[0]
-	stopWriter := c.startWriter(writeAccountsSQL)
+	stopWriter := c.startWriter(writeAccountsSQL + "INSERT INTO accounts_log VALUES (%[1]d)") // The keyless table waits for the larger one.
 
 	c.runUntilCrash(replica, crashpoint.AfterRange+":2", crashpoint.MidRepair+":2")
 	c.require(c.Relays[0].Restart())
@@ -42,7 +43,7 @@ func TestTableCopyResumes(t *testing.T) {
 func TestCopyOfKeylessTableResumesUnlessItIsWritten(t *testing.T) {
 	t.Parallel()
 	c := startWithMissingTable(t, "events", `CREATE TABLE events (kind int, padding text); ALTER TABLE events REPLICA IDENTITY FULL;
-		INSERT INTO events SELECT i % 3, repeat('p', 1000) FROM generate_series(1, 20000) i`)
+		INSERT INTO events SELECT i % 3, repeat('p', 1000) FROM generate_series(1, 2000) i`)
 	replica := c.Replicas[0]
 	c.runUntilCrash(replica, crashpoint.AfterRange, crashpoint.AfterIndexBuild)
 	c.expectAnyLogLine(replica, repairMessage, "public.events")

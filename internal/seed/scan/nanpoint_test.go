@@ -24,7 +24,7 @@ func TestNaNPointSearchWaitsForAPing(t *testing.T) {
 	reader, err := snapshot.OpenReader(t.Context())
 	testsupport.RequireNoError(t, err)
 	defer reader.Close()
-	table, err := reader.Describe(t.Context(), tablestate.Table{Schema: "public", Name: "item", Columns: []string{"id"}})
+	table, err := reader.Describe(t.Context(), tablestate.Table{Schema: "public", Name: "item", Columns: []string{"id"}}, DefaultRangeBytes)
 	testsupport.RequireNoError(t, err)
 
 	pingResult := make(chan error, 1)

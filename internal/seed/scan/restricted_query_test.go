@@ -31,7 +31,7 @@ func TestRestrictedQuery(t *testing.T) {
 		reader, err := snapshot.OpenReader(t.Context())
 		testsupport.RequireNoError(t, err)
 		t.Cleanup(reader.Close)
-		table, err := reader.Describe(t.Context(), tablestate.Table{Schema: "app", Name: name, Columns: []string{"id"}})
+		table, err := reader.Describe(t.Context(), tablestate.Table{Schema: "app", Name: name, Columns: []string{"id"}}, DefaultRangeBytes)
 		testsupport.RequireNoError(t, err)
 		return reader, table
 	}

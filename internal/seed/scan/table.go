@@ -17,9 +17,9 @@ import (
 	"slipstream/internal/storedvalue"
 )
 
-// rangeBytes is the amount of data, TOAST included, in one block range. It bounds how long a table
+// DefaultRangeBytes is the amount of data, TOAST included, in one block range. It bounds how long a table
 // lock is held, and how far a parallel copy departs from the physical order.
-const rangeBytes = 16 << 20
+const DefaultRangeBytes = 16 << 20
 
 // Statistics describes a table on the server that is read. Counts are since its statistics were last reset.
 type Statistics struct {
@@ -142,10 +142,10 @@ SELECT least($4::int8, greatest(0, least(reltuples, nullif(pg_stat_get_live_tupl
     SELECT sum(avg_width * (1 - null_frac)) FROM pg_stats WHERE schemaname = $2::text::name AND tablename = $3::text::name AND NOT inherited), 0)))::int8
 FROM pg_class WHERE oid = $1`
 
-// Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
+// Describe looks a table up by name in the snapshot and divides it into ranges of rangeBytes. It returns an
 // error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
 // those of the present files, so they hold for the snapshot only if a later CopyRange or VisitChangedTables finds no change.
-func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, error) {
+func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeBytes int64) (*Table, error) {
 	described := &Table{Table: table, arrayReader: storedvalue.StoreReader}
 	if r.snapshot.isPrimary {
 		described.arrayReader = temporaryArrayReader
@@ -175,12 +175,12 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 	for index := range described.HasInexactText {
 		described.HasInexactText[index] = described.HasInexactText[index] || described.IsStored(index)
 	}
-	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes)
+	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes, rangeBytes)
 	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
 		// An empty range tests whether the owner can plan the expressions. A single range is read without the planner.
 		err := r.CopyRange(ctx, described, BlockRange{First: 1, End: 1}, described.ColumnList(), false, io.Discard)
 		if errors.Is(err, ErrTableUnreadable) || pgclient.IsDefinitionFailure(err) {
-			described.Ranges = divideBlocks(1, statistics.TotalBytes)
+			described.Ranges = divideBlocks(1, statistics.TotalBytes, rangeBytes)
 		} else if err != nil && !errors.Is(err, ErrTableChanged) {
 			return nil, err
 		}
@@ -188,7 +188,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, 
 	return described, nil
 }
 
-func divideBlocks(blockCount, totalBytes int64) []BlockRange {
+func divideBlocks(blockCount, totalBytes, rangeBytes int64) []BlockRange {
 	count := max(1, min(blockCount, (totalBytes+rangeBytes-1)/rangeBytes))
 	ranges := make([]BlockRange, count)
 	for index := range count {
