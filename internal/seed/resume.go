@@ -38,12 +38,20 @@ func (t *tableLoad) getCopiedBlocks() rangeset.Set[int64] {
 }
 
 // listMissingRanges returns the parts of Ranges that have not been copied. There is at least one.
+// The bounds of Ranges move as a table grows, so a part below half of its range is merged with the next one.
 func (t *tableLoad) listMissingRanges() (missing []scan.BlockRange) {
 	copied := t.getCopiedBlocks()
+	var isPreviousSmall bool
 	for _, blocks := range t.Ranges {
-		parts := copied.Complement(blocks.ToRange())
-		for _, part := range parts {
-			missing = append(missing, scan.BlockRange{First: part.Start, End: part.End % scan.MaxBlockCount, Bytes: blocks.Bytes / int64(len(parts))})
+		for _, part := range copied.Complement(blocks.ToRange()) {
+			next := scan.BlockRange{First: part.Start, End: part.End % scan.MaxBlockCount, Bytes: blocks.Bytes}
+			if blocks.End > 0 {
+				next.Bytes = blocks.Bytes * (part.End - part.Start) / (blocks.End - blocks.First)
+			}
+			if last := len(missing) - 1; isPreviousSmall && missing[last].End == next.First {
+				next.First, next.Bytes, missing = missing[last].First, next.Bytes+missing[last].Bytes, missing[:last]
+			}
+			missing, isPreviousSmall = append(missing, next), next.Bytes < blocks.Bytes/2
 		}
 	}
 	if len(missing) == 0 {

@@ -19,7 +19,8 @@ func (l *loader) checkFreeSpace(loads []*tableLoad) error {
 		}
 	}
 	if freeBytes := l.config.MeasureFreeSpace(); requiredBytes > freeBytes {
-		return fmt.Errorf("the statistics of the %s show that the remaining rows need at least %s without their indexes, but the store's file system has %s free: %w",
+		return fmt.Errorf("the statistics of the %s show that the remaining rows need at least %s without their indexes, but the store's file system has %s free; "+
+			"add space, use --exclude-table, or run ANALYZE if the statistics are outdated: %w",
 			l.source.name, humanize.IBytes(uint64(requiredBytes)), humanize.IBytes(uint64(freeBytes)), syscall.ENOSPC)
 	}
 	return nil
