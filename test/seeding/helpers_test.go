@@ -164,5 +164,6 @@ const (
 	seedStartMessage    = "msg=seeding "
 	tableRestartMessage = "the copy of a table starts again"
 	tableCopyMessage    = "copying tables"
+	resumptionMessage   = "resuming the copy of a table"
 	repairMessage       = "updated the rows of an earlier snapshot"
 )

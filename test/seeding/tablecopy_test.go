@@ -22,10 +22,9 @@ func startWithMissingTable(t *testing.T, name, creationSQL string) testCluster {
 
 func TestTableCopyResumes(t *testing.T) {
 	t.Parallel()
-	c := startWithMissingTable(t, "accounts*", accountsSQL+`
-		CREATE TABLE accounts_log AS SELECT id, padding FROM accounts LIMIT 2000; ALTER TABLE accounts_log REPLICA IDENTITY FULL`)
+	c := startWithMissingTable(t, "accounts", accountsSQL)
 	replica := c.Replicas[0]
-	stopWriter := c.startWriter(writeAccountsSQL + "INSERT INTO accounts_log VALUES (%[1]d)") // The keyless table waits for the larger one.
+	stopWriter := c.startWriter(writeAccountsSQL)
 
 	c.runUntilCrash(replica, crashpoint.AfterRange+":2", crashpoint.MidRepair+":2")
 	c.require(c.Relays[0].Restart())
@@ -57,4 +56,15 @@ func TestCopyOfKeylessTableResumesUnlessItIsWritten(t *testing.T) {
 		restartErr = errors.New(tableRestartMessage)
 	}
 	testsupport.ExpectKnownIssue(t, "Some tables are copied again after an interruption", tableRestartMessage, restartErr)
+}
+
+func TestCopyRepairsNoTableThatItHasNotBegun(t *testing.T) {
+	t.Parallel()
+	c := startWithMissingTable(t, "*", accountsSQL+`
+		CREATE TABLE smaller AS SELECT id, padding FROM accounts LIMIT 2000; ALTER TABLE smaller REPLICA IDENTITY FULL`)
+	replica := c.Replicas[0]
+	c.require(replica.Start())
+	c.CompareTables(t)
+	c.expectAnyLogLine(replica, resumptionMessage, "public.accounts")
+	c.expectLogLines(replica, 0, resumptionMessage, "public.smaller")
 }

@@ -49,6 +49,26 @@ One loader now spans the snapshots, and passes on only the paused tables.
 An empty page after each piece keeps the next one from rewriting a recorded page without WAL. The crash tests passed without it, because a killed store loses that buffer, so a test of the pages checks it.
 The TOAST index cannot be cut, and is rebuilt after a crash. This design still has one writer for each table.
 
+## What a second reading found
+
+No row was wrong in any of these runs, on both sources, from the primary and from a peer, in seeds and in table copies:
+
+- Crashes under writes to keys with a nondeterministic collation, out-of-line keys, deferrable keys, composite keys and moved partitions, with vacuums and a large transaction that spans snapshots.
+- 33 migrations between two snapshots, with and without the deferred queue. Many gave a waiting table rows that violate a definition which apply had yet to pass.
+- A switchover, a lossy failover and a restore between two snapshots; a peer of the last release; a restarted peer; a move between memory and disk.
+
+| Defect | Fix |
+|---|---|
+| A resumed seed kept copying a table that had been excluded since, so excluding it did not resolve a full disk. | Other patterns start the seed again. Applying them to the partial store would build every missing key index. |
+| At each snapshot, a table copy read the log once for every large table that it had not begun. | A record without blocks is no reason for a repair. |
+| The bounds of a growing table's ranges move. Each small rest counted as a whole range: 76 MB of progress for about 10 MB of tables, at one range for each snapshot. | A rest has its share of the bytes, and is merged with the next range. |
+
+**Wrong guesses:** that an extension's table has its script's indexes during the load, which a later piece would not update (the store drops them first), and that
+dropping a resumed table's key drops a view that groups by it (the store deletes that dependency).
+
+A store once spent 9.5 s syncing its data directory after a kill, at a load average of 145. Resumption did not cause that: the directory has 1,420 files instead of 1,403,
+and the step took 0.13 to 0.74 s before and 0.15 to 0.26 s after, in alternating runs at a load average above 100.
+
 ## Measurements
 
 PostgreSQL 18, a table with three indexes, the replica on 3 cores of a machine with a load average of 36 to 65. Seconds from the start of the process to `/readyz`, run alternately.
