@@ -203,6 +203,10 @@ func (l *loader) copyFromSnapshots(ctx context.Context, tables []tablestate.Tabl
 		if err := l.recorder.flush(ctx); err != nil {
 			return nil, nil, err
 		}
+		// A repair needs the log. Without this wait it would hold the next snapshot for as long as no relay answers.
+		if err := l.config.VisitChanges(ctx, l.snapshot.History, l.snapshot.Position, l.snapshot.Position, func(*change.Change) error { return nil }); err != nil {
+			return nil, nil, err
+		}
 		opened, err := l.openLaterSource(ctx)
 		if err != nil {
 			return nil, nil, err

@@ -1,9 +1,14 @@
 package seed
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/rangeset"
 	"slipstream/internal/seed/scan"
 )
@@ -26,5 +31,36 @@ func TestMissingRangesHaveTheirShareOfBytesAndNoSmallPart(t *testing.T) {
 		if missing := table.listMissingRanges(); !slices.Equal(missing, test.expected) {
 			t.Errorf("after the blocks %v, the missing ranges are %v, expected %v", test.copied, missing, test.expected)
 		}
+	}
+}
+
+func TestSeedWaitsForARelayWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 10000)", nil)
+	f.config.MaxSnapshotAge, f.config.RangeBytes, f.config.DataDirectory = time.Nanosecond, 16<<10, f.store.DataDirectory()
+	f.config.SaveState = func(context.Context, State) error { return nil }
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	isWaiting, result := make(chan struct{}), make(chan error, 1)
+	f.config.VisitChanges = func(ctx context.Context, _ change.History, _, _ change.Position, _ func(*change.Change) error) error {
+		close(isWaiting)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	go func() {
+		_, err := Run(ctx, f.config)
+		result <- err
+	}()
+	select {
+	case <-isWaiting:
+	case err := <-result:
+		t.Fatalf("Run returned %v before it read the log", err)
+	}
+	pgtest.WaitUntil(t, "the seed has no snapshot on the primary", func() bool {
+		return pgtest.QueryValue[bool](t, f.conn, "SELECT count(backend_xmin) = 0 FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
+	})
+	cancel()
+	if err := <-result; !errors.Is(err, context.Canceled) {
+		t.Errorf("Run returned %v, expected its cancellation", err)
 	}
 }

@@ -38,7 +38,7 @@ INSERT INTO visits SELECT i % 3 FROM generate_series(1, 300) i;`
 
 // writeAccountsSQL takes a number that no other call has. It keeps the out-of-line values of the rows whose keys it changes.
 const writeAccountsSQL = `
-UPDATE accounts SET balance = balance + 1 WHERE id %% 97 = %[1]d %% 97;
+UPDATE accounts SET balance = balance + 1 WHERE id %% 997 = %[1]d %% 997;
 UPDATE accounts SET id = -id WHERE id IN (6000 - 10 * %[1]d, 10 * %[1]d, 3000 + 10 * %[1]d);
 DELETE FROM accounts WHERE id IN (2 + 4 * %[1]d, 5999 - 2 * %[1]d);
 INSERT INTO accounts (id, balance) VALUES (100000 + %[1]d, 0.5);`
