@@ -14,7 +14,6 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
-	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/migration"
@@ -115,8 +114,16 @@ func (s *supervisor) abandonClone(receiver *clone.Receiver, reason error) error 
 // newCloneConfig waits for a relay. A clone needs the log only from its end on.
 func (s *supervisor) newCloneConfig(ctx context.Context) (clone.Config, error) {
 	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a relay at %v", s.seedCause, s.config.RelayAddresses))
-	if _, err := s.holdLogForClone(ctx); err != nil {
-		return clone.Config{}, err
+	waitCtx, cancel := context.WithTimeout(ctx, seedSourceTimeout)
+	defer cancel()
+	if _, err := s.holdLogForClone(waitCtx); err != nil {
+		// The report of an invalid setting must not wait for a relay.
+		if err := s.probeEmptyStore(ctx); errors.Is(err, errConfiguration) {
+			return clone.Config{}, err
+		}
+		if _, err := s.holdLogForClone(ctx); err != nil {
+			return clone.Config{}, err
+		}
 	}
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 	history, firstPeers := s.hold.History, s.hold.Peers
@@ -159,18 +166,7 @@ func (s *supervisor) holdLogForClone(ctx context.Context) (change.Position, erro
 
 // probeLibraries compares source's libraries with those of an empty store.
 func (n *node) probeLibraries(ctx context.Context, source clone.Profile) error {
-	config := n.serverConfig
-	config.Directory = filepath.Join(n.directory, "probe")
-	defer os.RemoveAll(config.Directory)
-	probe, err := postgres.Open(config)
-	if err != nil {
-		return err
-	}
-	defer probe.Close()
-	if err := n.startEmptyStore(ctx, probe); err != nil {
-		return err
-	}
-	return store.UseDatabase(ctx, probe, "postgres", func(conn *pgx.Conn) error {
+	return n.useEmptyStore(ctx, func(conn *pgx.Conn) error {
 		if err := migration.MigrateStore(ctx, conn); err != nil {
 			return err
 		}

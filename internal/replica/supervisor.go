@@ -316,6 +316,11 @@ func (n *node) isStartRejected(ctx context.Context, err error) bool {
 }
 
 func (n *node) probeEmptyStore(ctx context.Context) error {
+	return n.useEmptyStore(ctx, func(*pgx.Conn) error { return nil })
+}
+
+// useEmptyStore calls use with a connection to a temporary store that has the replica's settings.
+func (n *node) useEmptyStore(ctx context.Context, use func(*pgx.Conn) error) error {
 	config := n.serverConfig
 	config.Directory = filepath.Join(n.directory, "probe")
 	defer os.RemoveAll(config.Directory)
@@ -333,11 +338,13 @@ func (n *node) probeEmptyStore(ctx context.Context) error {
 	if err := n.startEmptyStore(ctx, probe); err != nil {
 		return err
 	}
-	if err := store.UseDatabase(ctx, probe, "postgres", func(*pgx.Conn) error { return nil }); err != nil {
+	conn, err := store.ConnectSuperuser(ctx, probe, "postgres", nil)
+	if err != nil {
 		// The text hides the SQLSTATE, which is no evidence against the replica's own store.
 		return fmt.Errorf("an empty store refuses logins too, so check --store-setting: %s", err.Error())
 	}
-	return nil
+	defer conn.Close(ctx)
+	return use(conn)
 }
 
 // startEmptyStore initializes and starts a server. If that fails twice, the settings or the installation are at fault.
