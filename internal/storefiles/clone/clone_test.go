@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"slipstream/internal/pgwire"
@@ -121,21 +122,22 @@ func TestCloneWithoutUsableProgressComparesItsBlocks(t *testing.T) {
 	}
 }
 
-func TestOutageOfThePrimaryDoesNotEndTheWaitForAStaleSource(t *testing.T) {
+func TestOutageOfThePrimaryDoesNotCountAsAWaitForTheSource(t *testing.T) {
 	t.Parallel()
-	f, directory := newFixture(t), t.TempDir()
-	f.fetchOneRound(directory)
-	f.isStale.Store(true)
-	var receiver *Receiver
-	receiver = newReceiver(directory, f.address, testToken, sync.OnceValue(func() error {
-		time.Sleep(receiver.config.minSourceWait + peerRetryDelay) // No relay accepts a hold during an outage.
-		f.isStale.Store(false)
-		return nil
-	}))
-	receiver.config.minSourceWait, receiver.progress.Duration = 2*time.Second, 0
-	if _, err := receiver.Fetch(testsupport.NewContext(t)); err != nil {
-		t.Errorf("Fetch returned %v after the outage", err)
-	}
+	const outageDuration = time.Hour
+	address := serveSource(t, &Source{GetToken: func() string { return testToken }, Logger: slog.New(slog.DiscardHandler)})
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		receiver := newReceiver(directory, address, testToken, sync.OnceValue(func() error {
+			time.Sleep(outageDuration) // No relay accepts a hold meanwhile.
+			return nil
+		}))
+		receiver.progress.Peer = address
+		if _, err := receiver.Fetch(t.Context()); !errors.Is(err, ErrUnavailable) || time.Since(startTime) < outageDuration+minSourceWait {
+			t.Errorf("Fetch returned %v after %s, expected ErrUnavailable %s after the outage", err, time.Since(startTime), minSourceWait)
+		}
+	})
 }
 
 func overwritePage(path string, pageNumber int64, value byte) error {

@@ -48,7 +48,6 @@ type fixture struct {
 	stop    func() error
 	// blockCount counts the blocks that the source has read.
 	blockCount, maxWALBytes atomic.Int64
-	isStale                 atomic.Bool
 
 	// mutex guards the rest, and is held while beforeBlock runs.
 	mutex       sync.Mutex
@@ -73,7 +72,6 @@ func newFixture(t *testing.T) *fixture {
 	f.source = &Source{GetToken: func() string { return testToken }, Logger: slog.New(slog.DiscardHandler)}
 	f.address = serveSource(t, f.source)
 	f.start()
-	t.Cleanup(func() { _ = f.stop() })
 	return f
 }
 
@@ -99,16 +97,12 @@ func (f *fixture) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	result, conn := make(chan error, 1), f.server.Open(f.t)
 	f.stop = sync.OnceValue(func() error { cancel(); return <-result })
+	f.t.Cleanup(func() { _ = f.stop() }) // It precedes the cleanup that closes conn.
 	go func() {
 		result <- f.source.Run(ctx, conn, SourceStore{
 			Server: f.server.Server, Database: "postgres", Guard: f.guard, GetMaxWALBytes: f.maxWALBytes.Load,
 			IsCheckpointCostly: func() bool { return false },
-			Describe: func(context.Context, *pgx.Conn) (Profile, error) {
-				if f.isStale.Load() {
-					return Profile{}, errors.New("it is stale")
-				}
-				return Profile{}, nil
-			},
+			Describe:           func(context.Context, *pgx.Conn) (Profile, error) { return Profile{}, nil },
 			WaitUntilCommitted: func(ctx context.Context, _ change.Position) error {
 				f.mutex.Lock()
 				defer f.mutex.Unlock()

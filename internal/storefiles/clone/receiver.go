@@ -57,8 +57,8 @@ type Config struct {
 	Logger  *slog.Logger
 
 	// These replace the constants of the same names in tests.
-	savePeriod, minSourceWait time.Duration
-	maxFinalWALBytes          int64
+	savePeriod       time.Duration
+	maxFinalWALBytes int64
 }
 
 // Receiver fetches a clone. Only GetStatus may be called concurrently.
@@ -87,7 +87,6 @@ type Receiver struct {
 // NewReceiver continues the clone in config.Directory, if there is one.
 func NewReceiver(config Config) *Receiver {
 	config.savePeriod, config.maxFinalWALBytes = cmp.Or(config.savePeriod, savePeriod), cmp.Or(config.maxFinalWALBytes, maxFinalWALBytes)
-	config.minSourceWait = cmp.Or(config.minSourceWait, minSourceWait)
 	r := &Receiver{config: config, progress: newProgress(), failures: map[string]*refusal{}, interruptionTime: time.Now(),
 		leastMissingBytes: math.MaxInt64}
 	r.status.Phase = "looking for a peer"
@@ -207,7 +206,7 @@ func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
 			r.SetPhase("waiting for a peer that serves no other clone")
 		}
 		// Another source would make the receiver read all its files again.
-		isAwaited := time.Since(r.interruptionTime) < min(max(r.progress.Duration, r.config.minSourceWait), slotExpiry)
+		isAwaited := time.Since(r.interruptionTime) < min(max(r.progress.Duration, minSourceWait), slotExpiry)
 		if peer == r.progress.Peer && failure.Code != refusedForGood && isAwaited {
 			r.SetPhase("waiting for the peer: " + failure.Message)
 			return true, nil
