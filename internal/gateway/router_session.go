@@ -251,6 +251,8 @@ func (s *session) classifyFailure() routerlink.Failure {
 	switch {
 	case !s.hasError || s.transaction.hasSavepoint:
 		return routerlink.FailureNone
+	case s.errorCode == pgerrcode.SnapshotTooOld && !s.server.config.Publisher.GetStatus().Published:
+		return routerlink.FailureMissing // The router's last probe may show a fresh replica, so that no other one seems fresher.
 	case s.errorCode == pgerrcode.SnapshotTooOld:
 		return routerlink.FailureStale
 	case s.errorCode == pgerrcode.SerializationFailure && s.router.awaitsDeferredChanges:

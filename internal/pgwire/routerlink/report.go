@@ -20,7 +20,7 @@ const (
 	FailureStale
 	// FailureConflict means that a schema change or a withdrawal has ended the transaction.
 	FailureConflict
-	// FailureMissing means that the replica lacks a table or an exported snapshot, or that its storage has failed.
+	// FailureMissing means that the replica lacks a table, an exported snapshot or any snapshot, or that its storage has failed.
 	FailureMissing
 	// FailureStoreLost precedes the fatal error of a request during which the store stopped. The request may be the cause.
 	FailureStoreLost

@@ -29,6 +29,12 @@ and a relay ends its subscriptions when that changes. A replica accepts only a p
 if one store had its position before the restart and was fresh after it, without a seed. Relays of earlier releases send none, which leaves the rule for seeds.
 The start time was at first only in memory, so a replica that restarted without a relay accepted every session. It is now on disk before any commit under it.
 
+## A write dropped the prepared reads that the primary cannot prepare
+
+Each write restores all the session's statements on the primary, and dropped those that failed there. `slipstream.position()` exists only on replicas, so in a recorded run
+every second such read of a writing pgx session gave `26000`. The session now keeps such a statement, and removes it when a Close or `DISCARD` reaches the primary.
+That restoration also waits for the locks of unrelated tables, which is a known issue: preparing lazily needs hidden requests inside a client's transaction.
+
 ## Open: cached OIDs of types
 
 Ending each moved session that has read `pg_type` would fail reads that are right, and would not help drivers that share their types among connections. That needs equal OIDs on all replicas.

@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/snapshot"
+)
+
+// A router repeats a slow FailureStale only on a fresher replica, and its last probe can precede the withdrawal.
+func TestRefusalWithoutAnySnapshotIsNotReportedAsStale(t *testing.T) {
+	t.Parallel()
+	publisher := snapshot.NewPublisher(snapshot.Config{})
+	publisher.Withdraw("the store is starting")
+	s := &session{server: &Server{config: Config{Publisher: publisher}}}
+	s.hasError, s.errorCode = true, pgerrcode.SnapshotTooOld
+	if failure := s.classifyFailure(); failure != routerlink.FailureMissing {
+		t.Errorf("the failure is %d, expected FailureMissing (%d)", failure, routerlink.FailureMissing)
+	}
+}
