@@ -35,14 +35,13 @@ That name is the *ordinal* among the surviving changes, with a digest of those c
 | A companion process that prepares when the replica dies | It covers neither a crash of the store nor a power loss. |
 | All workers end their segments at one chunk | Chosen. The saved work is a prefix, so the router only checksums it. |
 
-[Intervals were off](stream-segments.md#deferral-removed) because a prepared row cannot be changed before the commit. That has not changed. The first interval now ends after 5 s of one worker's
-time in steps, and not after a number of rows, so a job that a restart repeats in 5 s never pays. Later intervals add no such cost, and are a third of that or an eighth of the time so far.
-With 16 workers the 512 segments last for 32 intervals: about 320 s of each worker's time, with at most 10 s lost through the first 80 s. Beyond that the loss is an eighth, and then all later work.
+[Intervals were off](stream-segments.md#deferral-removed) because a prepared row cannot be changed before the commit. That has not changed, so [the first interval is long](#when-to-save-first).
+Later intervals add no such cost, and are 1.7 s or an eighth of the time so far. With 16 workers the 512 segments last for 32 intervals, and all later work is at risk.
 
 ## Runs
 
 PostgreSQL 18.6, one table of two integers, and one replica on 3 CPUs, so with 3 workers. The machine's load was 36 to 80 on 32 CPUs. Single runs unless three figures are given.
-The time is from the restart, or else the commit, until a fresh read of the table succeeds. Sums of the rows matched in every run.
+The first interval was 5 s. The time is from the restart, or else the commit, until a fresh read of the table succeeds. Sums of the rows matched in every run.
 
 | Case | Before | After | Peak memory after |
 |---|---|---|---|
@@ -65,6 +64,30 @@ The price is a second pass over saved rows. The update of 5M rows is followed by
 
 Other tables lagged at most 0.5 s. The worst case is a commit just after the workers have started again, and costs every replica what a kill used to cost one.
 
+## When to save first
+
+A first interval of 5 s made an ordinary job of 5M rows pay without any fault. No policy removes that price once rows are prepared: a second pass waits for the commit, or repeats the first.
+
+| Option | Outcome |
+|---|---|
+| Roll back at the first conflict, and apply again while the transaction is open | Not built. It hides the repetition only if the second pass outlasts it, so a short pass would cost all rows. |
+| Never roll back | Not built. A whole second pass would follow the commit. |
+| Only a longer time | Not built. By extrapolation 50M rows take 21 s on 32 cores, so they would never be saved. |
+| Only a number of changes | Not built. Wide or cold rows take minutes below any such number. |
+| 30 s, or 5 s from 12M changes on | Chosen. 12M exceeds two passes over 5M rows, and 30 s leaves half of the 60 s for a recovery. |
+| No first save while the stream writes rows twice | Also chosen. A threshold can fall inside a second pass, and a trigger can update one row throughout. The router compares each key with those of every 1,021st change. |
+
+The delay in seconds from the commit to a fresh read, after an update of 5M rows and then of every n-th row. The builds alternated on the same 3 CPUs, at a load of 80 to 210 on 32.
+The last figure of the third round was lost, so a fourth run of that build follows.
+
+| Second pass | ea81ac0, without intervals | First interval of 5 s | Chosen |
+|---|---|---|---|
+| Every 10th row | 0.15, 0.11, 0.09 | **4.7, 3.2, 5.2** | 0.19, 0.06, 0.17, 0.14 |
+| Every 3rd row | 0.10, 0.07, 0.06 | **23.6, 20.5, 27.1** | 0.08, 0.08, lost, 0.05 |
+
+The trade-off: a kill repeats up to 30 s of work instead of 5 s, and without intervals all. A job that passes a threshold and only then begins a second pass still pays in proportion to its size.
+One kill before the commit of 14M inserts, under that load, kept 12.6M of them, and the table was fresh 15.6 s after the restart. The sampling's own CPU time was not measured.
+
 ## Wrong guesses
 
 - **Updates cannot show a row that is applied twice.** Two mutations of the code survived the random restarts until those also inserted rows, and had pending rows inside a prefix.
@@ -73,5 +96,6 @@ Other tables lagged at most 0.5 s. The worst case is a commit just after the wor
 
 ## Not done
 
+- A restart that excludes a table with saved rows waits for their locks, until the watchdog rolls them back after 5 s.
 - A prefix with rows of a shadow table needs that table's predicted definition on disk. Such a load is repeated from its start.
 - A large transaction that commits while its table is catching up is one piece of that catch-up.
