@@ -19,4 +19,8 @@ func TestRefusalWithoutAnySnapshotIsNotReportedAsStale(t *testing.T) {
 	if failure := s.classifyFailure(); failure != routerlink.FailureMissing {
 		t.Errorf("the failure is %d, expected FailureMissing (%d)", failure, routerlink.FailureMissing)
 	}
+	err := publisher.WaitForRequirement(t.Context(), snapshot.FreshnessRequirement{MinPosition: 1})
+	if code := s.convertAttachError(err).Code; code != pgerrcode.CannotConnectNow {
+		t.Errorf("an Attach fails with %s, expected %s", code, pgerrcode.CannotConnectNow)
+	}
 }

@@ -74,7 +74,7 @@ func (s *session) handleRouterMessage(message []byte) {
 func (s *session) attachSession(attach routerlink.Attach) {
 	for _, wait := range []func(routerlink.Attach) error{s.waitForLineage, s.waitForPoint, s.waitForWrite} {
 		if err := wait(attach); err != nil {
-			s.abort(convertError(err))
+			s.abort(s.convertAttachError(err))
 			return
 		}
 	}
@@ -94,6 +94,15 @@ func (s *session) attachSession(attach routerlink.Attach) {
 	}
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, routerlink.TypeAttached)
 	s.reportPosition() // The next transaction can continue a retained block.
+}
+
+// convertAttachError keeps a replica without any snapshot from looking behind, which a router answers only with a fresher replica.
+func (s *session) convertAttachError(err error) *pgwire.Error {
+	converted := convertError(err)
+	if converted.Code == pgerrcode.SnapshotTooOld && !s.server.config.Publisher.GetStatus().Published {
+		return pgwire.NewError(pgerrcode.CannotConnectNow, "%s", converted.Message)
+	}
+	return converted
 }
 
 func (s *session) waitForPoint(attach routerlink.Attach) error {
