@@ -518,8 +518,10 @@ func (l *loader) writeRange(ctx context.Context, reader *scan.Reader, store *pgx
 	if err == nil {
 		table.addWritten(task.blocks, sums)
 	} else if errors.Is(err, errViolatedModifier) {
-		table.hasViolatedModifier.Store(true)
-		return l.writeRange(ctx, reader, store, task, copyRows)
+		// A frozenWriter cannot roll back a single range.
+		if table.hasViolatedModifier.Store(true); table.frozen == nil {
+			return l.writeRange(ctx, reader, store, task, copyRows)
+		}
 	}
 	return err
 }
@@ -531,7 +533,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{})) {
+	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{}) || errors.Is(err, errViolatedModifier)) {
 		task.table.hasRejectedRange.Store(true)
 		task.table.needsRetry.Store(true)
 		return nil

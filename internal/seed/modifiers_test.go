@@ -1,10 +1,14 @@
 package seed
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestValueThatViolatesItsTypeModifierIsCopiedOrRefused(t *testing.T) {
@@ -66,4 +70,28 @@ func TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat(t *testing.T) {
 	}
 	f := newFixture(t, fixture+"UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'", nil)
 	f.compareTables(t, f.runSeedWithUnreadableTables(t, reasons), copiedTables...)
+}
+
+// PostgreSQL checks a partition's constraint only if its columns have the modifiers of its parent's.
+func TestPartitionWithTypeModifiersIsCopiedExactlyAndWithoutWAL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE EXTENSION moddatetime;
+		CREATE TABLE event (id int PRIMARY KEY, moment timestamp(0), filler char(1000)) PARTITION BY RANGE (id);
+		CREATE TABLE intact PARTITION OF event FOR VALUES FROM (1) TO (20001); CREATE TABLE touched PARTITION OF event DEFAULT;
+		CREATE TABLE textual (LIKE event INCLUDING ALL, extra aclitem) PARTITION BY RANGE (id); CREATE TABLE textual_touched PARTITION OF textual DEFAULT;
+		CREATE TRIGGER touch BEFORE UPDATE ON event FOR EACH ROW EXECUTE FUNCTION moddatetime(moment);
+		INSERT INTO event SELECT generate_series(1, 22500), 'epoch', ''; UPDATE event SET id = id WHERE id = 22500; INSERT INTO textual TABLE touched`, nil)
+	var startPosition string
+	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, table tablestate.Table, _ TableStatistics) error {
+		if table.Name != "intact" {
+			return nil
+		}
+		return store.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&startPosition)
+	}
+	_, storeConn := f.runSeed(t)
+	// The rows of partition intact have 20 MB, and the others 5 MB.
+	if walBytes := pgtest.QueryValue[int64](t, storeConn, "SELECT pg_current_wal_insert_lsn() - '"+startPosition+"'"); walBytes > 20_000_000 {
+		t.Errorf("the copies wrote %d bytes of WAL; expected none for partition intact", walBytes)
+	}
+	f.compareTables(t, storeConn, "intact", "touched", "textual_touched")
 }

@@ -18,18 +18,20 @@ import (
 
 // COPY applies a column's type modifier, which the source's values can violate: see package typemod. So a transaction that has a table
 // to itself removes the modifiers while it copies. Other ranges go through such a temporary table once one of them has had such a value.
+// A partition keeps its modifiers, because the check of its constraint fails if they differ from its parent's.
 
-// errViolatedModifier means that COPY has converted a value of the range, which has to be rolled back and copied again.
+// errViolatedModifier means that COPY has converted a value of the range, or could do so undetected. The range has to be rolled back and copied again.
 var errViolatedModifier = errors.New("a value violates the type modifier of its column")
 
 const removeModifiersSQL = `
 WITH removed AS (
 	UPDATE pg_attribute a SET atttypmod = -1 FROM pg_attribute earlier
 	WHERE earlier.attrelid = $1::text::regclass AND earlier.atttypmod >= 0 AND earlier.attgenerated = '' AND a.attrelid = earlier.attrelid AND a.attnum = earlier.attnum
+		AND NOT (SELECT relispartition FROM pg_class WHERE oid = earlier.attrelid)
 	RETURNING format('UPDATE pg_attribute SET atttypmod = %s WHERE attrelid = %s AND attnum = %s;', earlier.atttypmod, a.attrelid, a.attnum) AS statement)
 SELECT coalesce(string_agg(statement, ''), '') FROM removed`
 
-// removeModifiers returns the statements that restore them, which the same transaction has to run. Generated columns keep theirs.
+// removeModifiers returns the statements that restore them, which the same transaction has to run. Generated columns and partitions keep theirs.
 func removeModifiers(ctx context.Context, conn *pgx.Conn, tableName string) (restoreSQL string, _ error) {
 	return pgclient.QueryValue[string](ctx, conn, removeModifiersSQL, tableName)
 }
@@ -86,13 +88,21 @@ func (s *fieldSplitter) splitRow(row []byte, fieldCount int) []change.Value {
 
 // chooseRowCopier also returns the observer that finds out whether the copier converts a value.
 func (t copyTarget) chooseRowCopier(ctx context.Context, table *tableLoad, isBinary bool) (rowCopier, *violationDetector, error) {
-	detector := &violationDetector{}
-	switch {
-	case table.frozen != nil:
-		return table.frozen.copyRows, detector, nil
-	case !slices.Contains(table.HasModifier, true):
-		return newRowCopier(t.conn), detector, nil
-	case !isBinary || table.hasViolatedModifier.Load():
+	copyRows, detector := newRowCopier(t.conn), &violationDetector{}
+	if table.frozen != nil {
+		copyRows = table.frozen.copyRows
+	}
+	if !slices.Contains(table.HasModifier, true) {
+		return copyRows, detector, nil
+	}
+	if table.frozen != nil {
+		isPartition, err := pgclient.QueryValue[bool](ctx, t.conn, "SELECT relispartition FROM pg_class WHERE oid = $1", t.StoreOID)
+		if err != nil || !isPartition {
+			return copyRows, detector, err
+		} else if !isBinary {
+			return nil, nil, errViolatedModifier
+		}
+	} else if !isBinary || table.hasViolatedModifier.Load() {
 		return t.stageRows, detector, nil
 	}
 	modifiers, err := typemod.List(ctx, t.conn, []uint32{t.StoreOID})
@@ -102,5 +112,5 @@ func (t copyTarget) chooseRowCopier(ctx context.Context, table *tableLoad, isBin
 			detector.modifiers[index] = &modifier
 		}
 	}
-	return newRowCopier(t.conn), detector, err
+	return copyRows, detector, err
 }

@@ -70,6 +70,10 @@ a receive function applies only the modifier that it is given, and the parser om
 | A seed's frozen writer, and a copy by column | The transaction has the table to itself, so it clears `atttypmod` during the `COPY`. |
 | Other ranges | They run concurrently, and would block each other on `pg_attribute`. A binary range is checked as it passes. From the first violation on, ranges go through a temporary table. A copy as text always does. |
 
+Clearing `atttypmod` of a partition made the check of its constraint fail, because PostgreSQL maps the parent's columns by name, type and modifier.
+The seed then silently copied each large partition with a `varchar(n)` again, through the WAL and without the ability to resume.
+So a partition keeps its modifiers and is checked as it passes (`TestPartitionWithTypeModifiersIsCopiedExactlyAndWithoutWAL`).
+
 A logical seed from a peer takes the same paths, because a peer can now have such values.
 
 **Rejected, without a trial.** Always using the column definition list in apply: each `varchar(n)` would lose `COPY`. Copying a range by column after a violation: it reads the source once for each column.
