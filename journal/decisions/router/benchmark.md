@@ -30,3 +30,11 @@ and 5.5 to 6.7 in each replica, of which apply takes about 2. One of three repli
 | PgBouncer, without HAProxy's time | 23,668; 26,749; 24,495 | 35 to 41 µs |
 
 More than four threads gained nothing and cost half as much CPU time again. What limited those runs was not isolated.
+
+## At a rate that the machine carries
+
+With `--read-rate 20000 --duration 18s`, the router had no error, a p99 of 103, 194 and 73 ms, and a slowest read of 633, 854 and 533 ms. It used 22 to 23 cores with everything else, hardly fewer than at twice the rate.
+PgBouncer reached 15,626 to 15,963 reads a second, with 302 to 319 errors.
+
+With `--primary`, which adds the lexer, one thread did 22,664, 23,312 and 23,459 queries a second, and PgBouncer 20,182, 23,755 and 20,782 in the same runs (`router-cost --duration 15s`).
+Those runs have under 100 reads after a write each, too few for a p99.
