@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+
+	"golang.org/x/sys/unix"
 )
 
 // Free ports come from below the ephemeral range, so that no outgoing connection takes one while its node restarts.
@@ -47,12 +49,11 @@ func (a *PortAllocator) reserve(port int) error {
 	if err != nil {
 		return fmt.Errorf("port %d is in use by another cluster: %w", port, err)
 	}
-	listener, err := net.Listen("tcp", FormatAddress(port))
-	if err != nil {
+	if err := bindPort(port); err != nil {
 		return errors.Join(fmt.Errorf("port %d is not available: %w", port, err), reservation.Close())
 	}
 	a.reservations = append(a.reservations, reservation)
-	return listener.Close()
+	return nil
 }
 
 // Release ends all reservations.
@@ -61,4 +62,15 @@ func (a *PortAllocator) Release() {
 		_ = reservation.Close()
 	}
 	a.reservations = nil
+}
+
+// bindPort fails if a server cannot bind port. It does not listen: a child process that is forked meanwhile
+// would keep the listener open until its exec, and so make the port unavailable to the caller.
+func bindPort(port int) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port}), unix.Close(socket))
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -73,10 +72,7 @@ func startEpisode(t *testing.T, source string, seed uint64, replicaArguments ...
 			t.Logf("the primary ran:\n%s;", strings.Join(e.script, ";\n"))
 		}
 	})
-	// Another episode could take the port during the base backup.
-	reservation, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", e.standby.Port()))
-	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, errors.Join(e.standby.InitializeStandby(t.Context(), c.PrimaryDSN, "", "--no-sync"), reservation.Close()))
+	testsupport.RequireNoError(t, e.standby.InitializeStandby(t.Context(), c.PrimaryDSN, "", "--no-sync"))
 	testsupport.RequireNoError(t, e.standby.Start(t.Context()))
 	e.catalog = loadCatalog(t, e.writer)
 	return e

@@ -56,12 +56,11 @@ func (r *run) startPooler() (_ endpoint, stop func(), err error) {
 	}()
 	var addresses [2]string
 	for index := range addresses {
-		listener, err := net.Listen("tcp", loopback.FormatAddress(0))
+		port, err := r.cluster.AllocatePort()
 		if err != nil {
 			return endpoint{}, stop, err
 		}
-		addresses[index] = listener.Addr().String()
-		_ = listener.Close()
+		addresses[index] = loopback.FormatAddress(port)
 	}
 	dsn, err := url.Parse(r.cluster.Routers[0].DSN() + unpreparedQueries)
 	if err != nil {

@@ -27,3 +27,8 @@ Two runs with the same seed passed, as the interleaving differs. After that one 
 
 **`TestWordThatIsNoCommandAllowsRepetition`** failed twice under load: it expected `72000` and got an answer. A periodic heartbeat between the statement's arrival and its lease
 meets `max_staleness = 0`, so the answer was right. The test now stops the heartbeats first.
+
+**Two episodes of the differential test** failed in one CI run with `address already in use`, for a port that was reserved for them. The allocator had probed the port with a listener and closed it.
+A child process that another test forked meanwhile held a copy of that listener until its exec. A server starts milliseconds later and had never noticed; this test listened again at once.
+`TestAllocatedPortIsFreeWhileProcessesStart` failed 20 of 20 runs with that probe. The probe now binds without listening, which conflicts with no later `SO_REUSEADDR` socket, and the test passed 100 of 100.
+The episode's own listener, from before the allocator's reservations, is deleted. The first guess, another package's test taking the port, was wrong: the reservation excludes that.
