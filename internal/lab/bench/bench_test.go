@@ -239,3 +239,25 @@ func TestProductionSchemaWithPostGISStaysOnTheWALDecoder(t *testing.T) {
 		t.Errorf("the source is %s, expected wal", result.Source)
 	}
 }
+
+func TestClientsCountReadsAndWrongAnswers(t *testing.T) {
+	t.Parallel()
+	dataset := workload.Dataset{ShipmentCount: 100, CustomerCount: 1000}
+	c := clustertest.Start(t, clustertest.Options{RelayCount: -1, ReplicaCount: -1})
+	options := ClientOptions{DSNs: []string{c.PrimaryDSN}, ClientCount: 4, Rate: 200, Timeout: 2 * time.Second}
+	if _, err := RunClients(t.Context(), options, 0, time.Second); err == nil || !strings.Contains(err.Error(), "no schema freight") {
+		t.Errorf("without the tables RunClients returned %v, expected an error that names them", err)
+	}
+	if err := dataset.Create(t.Context(), c.PrimaryDSN, 1, false); err != nil {
+		t.Fatal(err)
+	}
+	for _, isDamaged := range []bool{false, true} {
+		if isDamaged {
+			c.ExecPrimary(t, "UPDATE freight.customer SET booking_count = 1")
+		}
+		result, err := RunClients(t.Context(), options, 0, time.Second)
+		if err != nil || (result.WrongAnswerCount > 0) != isDamaged || len(result.Seconds) != 1 || result.Seconds[0] != result.ReadResult || !isDamaged && result.Latency.Count == 0 {
+			t.Errorf("with isDamaged=%t RunClients returned %+v and error %v", isDamaged, result, err)
+		}
+	}
+}

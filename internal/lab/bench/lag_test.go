@@ -47,7 +47,7 @@ func TestPercentilesUseNearestRank(t *testing.T) {
 	for value := 200; value > 0; value-- {
 		durations = append(durations, makeDurations(value)...)
 	}
-	if actual, expected := summarizeDurations(durations), (Distribution{Count: 200, P50: 100, P99: 198, Max: 200}); actual != expected {
+	if actual, expected := summarizeDurations(durations), (Distribution{Count: 200, P50: 100, P99: 198, P999: 200, Max: 200}); actual != expected {
 		t.Errorf("summarizeDurations = %+v, expected %+v", actual, expected)
 	}
 }

@@ -175,6 +175,7 @@ type Distribution struct {
 	Count int     `json:"count"`
 	P50   float64 `json:"p50_ms"`
 	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
 }
 
@@ -185,10 +186,10 @@ func summarizeDurations(durations []time.Duration) Distribution {
 	}
 	sorted := slices.Clone(durations)
 	slices.Sort(sorted)
-	getPercentile := func(percent int) float64 {
-		return toMilliseconds(sorted[(len(sorted)*percent+99)/100-1])
+	getPercentile := func(perMille int) float64 {
+		return toMilliseconds(sorted[(len(sorted)*perMille+999)/1000-1])
 	}
-	return Distribution{Count: len(sorted), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Distribution{Count: len(sorted), P50: getPercentile(500), P99: getPercentile(990), P999: getPercentile(999), Max: getPercentile(1000)}
 }
 
 func toMilliseconds(duration time.Duration) float64 {

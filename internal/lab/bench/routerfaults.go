@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/cluster"
@@ -41,11 +39,21 @@ func (r *run) readDuringFaults(endpoint endpoint) error {
 	var isMeasuring atomic.Bool
 	var committed atomic.Int64
 	recorder := newReadRecorder(&isMeasuring)
+	clients := connectClients(r.ctx, ClientOptions{
+		DSNs: []string{endpoint.dsn}, ClientCount: r.options.ClientCount * r.options.ReplicaCount, Rate: r.options.ReadRate, Timeout: readTimeout,
+	}, r.workload)
 	stopBookings := startBackground(r.ctx, func(ctx context.Context) error {
 		return r.workload.RunBookings(ctx, r.writerDSN, workload.Bookings{Rate: r.options.BookingRate, Committed: &committed})
 	})
 	stopReads := startBackground(r.ctx, func(ctx context.Context) error {
-		r.runScheduledReads(ctx, endpoint, recorder)
+		clients.run(ctx, func(scheduledTime time.Time, err error) {
+			if errors.Is(err, errBackwardRead) && endpoint.name != endpointRouter {
+				err = nil // PgBouncer does not promise that.
+			} else if isWrongAnswer(err) {
+				r.addFailure("%s: %v", endpoint.name, err)
+			}
+			recorder.record(readPoint, time.Since(scheduledTime), err)
+		})
 		return nil
 	})
 	notify.Sleep(r.ctx, r.options.WarmUp)
@@ -78,30 +86,6 @@ func (r *run) readDuringFaults(endpoint endpoint) error {
 		r.logger.Info("CPU use", "endpoint", endpoint.name, "process", process.Name, "kind", process.Kind, "cores", fmt.Sprintf("%.1f", process.Cores))
 	}
 	return nil
-}
-
-// runScheduledReads runs Options.ClientCount clients for each replica until ctx ends. A read's latency counts from its scheduled time.
-func (r *run) runScheduledReads(ctx context.Context, endpoint endpoint, recorder *readRecorder) {
-	clientCount := r.options.ClientCount * r.options.ReplicaCount
-	interval := time.Duration(float64(clientCount) / r.options.ReadRate * float64(time.Second))
-	var clients sync.WaitGroup
-	for index := range clientCount {
-		clients.Go(func() {
-			client, random := &session{dsn: endpoint.dsn}, r.workload.NewRandom(uint64(index))
-			defer client.close()
-			_ = client.connect(ctx) // The first read reports a failure.
-			for next := time.Now().Add(time.Duration(random.Int64N(int64(interval)))); notify.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
-				_, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error { return r.workload.ReadCustomer(ctx, conn, random) })
-				if errors.Is(err, workload.ErrWrongAnswer) {
-					r.addFailure("%s: %v", endpoint.name, err)
-				}
-				if ctx.Err() == nil {
-					recorder.record(readPoint, time.Since(next), err)
-				}
-			}
-		})
-	}
-	clients.Wait()
 }
 
 // injectReplicaFaults kills, pauses, cuts off and restarts one replica after another. Each is fresh again before the next fault.
