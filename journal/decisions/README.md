@@ -34,6 +34,7 @@
 - [The figures of release d656498](benchmarks/figures-of-d656498.md)
 - [Separate machines](benchmarks/separate-machines.md)
 - [The measurements that the design started from](benchmarks/starting-measurements.md)
+- [Three regions, routers and real power loss](benchmarks/three-regions.md)
 - [Twelve replicas on one machine](benchmarks/twelve-replicas.md)
 - [Workloads that the code was not tuned to](benchmarks/untuned-workloads.md)
 
