@@ -1,38 +1,49 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/store"
 )
+
+// A store of an earlier release admits no client and publishes no snapshot until its types have the primary's OIDs.
+// Every failure therefore ends the set-up, which the supervisor retries, or requires a seed.
 
 // renumberingError ends the set-up of a store of an earlier release, whose types are then renumbered.
 type renumberingError struct{ renumbering *schema.Renumbering }
 
 func (renumberingError) Error() string { return "the store's types have to be renumbered" }
 
-// planRenumbering can return a renumberingError only once for each process, and only before clients are admitted.
+var errPreparedWork = errors.New("the store's prepared transactions have to be rolled back before its types are renumbered")
+
+// planRenumbering returns nil only if clients may be admitted, or already are.
 func (s *supervisor) planRenumbering(ctx context.Context, conn *pgx.Conn) error {
-	if _, err := s.getStoreAddress(); err == nil || s.hasPlannedRenumbering {
+	if _, err := s.getStoreAddress(); err == nil {
 		return nil
 	}
 	renumbering, err := schema.PlanRenumbering(ctx, conn, s.config.Schema.TypeOIDReader)
 	if renumbering == nil {
 		return err
 	}
-	s.hasPlannedRenumbering = true
+	if hasPrepared, err := pgclient.QueryValue[bool](ctx, conn, "SELECT EXISTS (SELECT FROM pg_prepared_xacts)"); hasPrepared || err != nil {
+		return cmp.Or(err, errPreparedWork)
+	}
 	return renumberingError{renumbering}
 }
 
 // renumberTypes leaves the store stopped. After a failure it is unchanged, apart from its OID counter.
-func (s *supervisor) renumberTypes(ctx context.Context, database string, renumbering *schema.Renumbering) {
+func (s *supervisor) renumberTypes(ctx context.Context, database string, renumbering *schema.Renumbering) error {
 	s.logger.Info("giving the store's types the primary's OIDs")
 	var copyCount int
 	err := s.runOnExclusiveStore(ctx, database, func(conn *pgx.Conn) (err error) {
@@ -40,15 +51,16 @@ func (s *supervisor) renumberTypes(ctx context.Context, database string, renumbe
 		if err := os.Chtimes(s.getSeedStatePath(), time.Time{}, time.Now()); err != nil {
 			return err
 		}
-		copyCount, err = renumbering.Run(ctx, conn)
+		if copyCount, err = renumbering.Run(ctx, conn); store.IsPermanent(err) {
+			return fmt.Errorf("%w: %w", schema.ErrCannotRenumber, err)
+		}
 		return err
 	})
-	if err != nil {
-		s.logger.Warn("the store's types keep their own OIDs until the next start or seed", "error", err)
-		return
+	if err == nil {
+		s.medium.RequireImage()
+		s.logger.Info("renumbered the store's types", "copied_tables", copyCount)
 	}
-	s.medium.RequireImage()
-	s.logger.Info("renumbered the store's types", "copied_tables", copyCount)
+	return err
 }
 
 // runOnExclusiveStore meets the conditions of schema.Renumbering.Run.

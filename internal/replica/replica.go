@@ -183,7 +183,7 @@ func Run(ctx context.Context, config Config) error {
 	n.config.Schema.GetSource, n.config.Schema.OnLocalTypes = n.relaySource.get, n.announceLocalTypes
 	n.config.Schema.FatalScripts = &schema.FatalScripts{}
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
-	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary, n.logger)
+	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
 	})

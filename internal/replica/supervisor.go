@@ -55,8 +55,6 @@ type supervisor struct {
 	awaitsSeedTurn bool
 	// hasSeedFailed is set once an attempt to seed for seedCause has failed.
 	hasSeedFailed bool
-	// hasPlannedRenumbering is set once planRenumbering has returned a renumberingError.
-	hasPlannedRenumbering bool
 	// hadNoPeer is set while a logical seed runs only because there was no replica to clone.
 	hadNoPeer bool
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
@@ -143,8 +141,12 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	}
 	err = s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, string(state.Database), state.DescriptionEnd) })
 	if planned, isPlanned := errors.AsType[renumberingError](err); isPlanned {
-		s.renumberTypes(ctx, string(state.Database), planned.renumbering)
+		if err := s.renumberTypes(ctx, string(state.Database), planned.renumbering); err != nil {
+			return err
+		}
 		return s.runOnce(ctx)
+	} else if errors.Is(err, errPreparedWork) {
+		s.handover.Close()
 	}
 	return s.followDatabaseRename(ctx, state, err)
 }
@@ -159,7 +161,7 @@ func (s *supervisor) handleFailure(ctx context.Context, err error) {
 			s.withdraw(admin.ReplicaStarting, err.Error())
 		}
 	// A full disk causes neither of the next two cases, so they precede it.
-	case s.seedCause == nil && (relay.NeedsSeed(err) || errors.Is(err, errOlderStore)):
+	case s.seedCause == nil && (relay.NeedsSeed(err) || errors.Is(err, errOlderStore) || errors.Is(err, schema.ErrCannotRenumber)):
 		if obstacle := s.checkSeedSource(ctx); obstacle != nil {
 			s.keepStore(fmt.Errorf("%w; %w", err, obstacle))
 		} else {

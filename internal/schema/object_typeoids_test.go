@@ -2,7 +2,7 @@ package schema
 
 import (
 	"context"
-	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -92,7 +92,7 @@ func TestTypesHavePrimaryOIDs(t *testing.T) {
 }
 
 func newTestTypeOIDReader(dsn string) *TypeOIDReader {
-	return NewTypeOIDReader(func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, dsn) }, slog.New(slog.DiscardHandler))
+	return NewTypeOIDReader(func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, dsn) })
 }
 
 func TestSeedCompletesTypeOIDsOfEarlierPeer(t *testing.T) {
@@ -104,9 +104,13 @@ func TestSeedCompletesTypeOIDsOfEarlierPeer(t *testing.T) {
 	pgtest.Exec(t, p.store, "UPDATE slipstream.object SET definition = definition - '{"+typeOIDsField+","+memberTypesField+"}'::text[]")
 
 	p.options.TypeOIDReader = newTestTypeOIDReader(p.primaryServer.DSN("no_such_database"))
-	p.seed(p.reader)
-	p.checkLocalTypes("type public.hstore could not get it")
-	p.checkSameResult("SELECT whole::text FROM whole")
+	peer := p.reader
+	p.startStore(peer)
+	pgtest.Exec(t, peer, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+	if _, err := CreateObjects(t.Context(), peer, p.store, p.options); err == nil || !strings.Contains(err.Error(), "waiting for the primary") {
+		t.Errorf("a seed without the primary gives %v, expected an error about the primary", err)
+	}
+	pgtest.Exec(t, peer, "ROLLBACK")
 
 	p.options.TypeOIDReader = newTestTypeOIDReader(p.primaryServer.DSN(pgtest.Database))
 	p.seed(p.reader)

@@ -104,8 +104,8 @@ func (p *pair) connectApply(ctx context.Context) (*pgx.Conn, error) {
 	return p.storeServer.Connect(ctx, pgtest.Database, map[string]string{"search_path": "pg_catalog", "session_replication_role": "replica"})
 }
 
-// seed replaces the pair's store by a new one that is seeded from source.
-func (p *pair) seed(source *pgx.Conn) {
+// startStore replaces the store with an empty one for the database of source.
+func (p *pair) startStore(source *pgx.Conn) {
 	t, ctx := p.t, p.t.Context()
 	t.Helper()
 	installation, err := postgres.Find(os.Getenv(storeBinVariable))
@@ -132,7 +132,13 @@ func (p *pair) seed(source *pgx.Conn) {
 	p.must(err)
 	t.Cleanup(func() { _ = store.Close(context.Background()) })
 	p.store = store
+}
 
+// seed replaces the pair's store by a new one that is seeded from source.
+func (p *pair) seed(source *pgx.Conn) {
+	p.t.Helper()
+	p.startStore(source)
+	t, ctx, store := p.t, p.t.Context(), p.store
 	pgtest.Exec(t, source, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 	plan, err := CreateObjects(ctx, source, store, p.options)
 	p.must(err)

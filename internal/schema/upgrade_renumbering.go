@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -35,18 +36,21 @@ type primaryTypeRow struct {
 	OIDs  json.RawMessage   `json:"oids"`
 }
 
-// PlanRenumbering returns nil if the store needs none, if it has prepared transactions, or if the primary does not answer.
+// ErrCannotRenumber marks a store whose types can get the primary's OIDs only in a seed.
+var ErrCannotRenumber = errors.New("the types of this earlier release's store cannot get the primary's OIDs")
+
+// PlanRenumbering returns nil if the store needs none. It fails if the primary does not answer.
 func PlanRenumbering(ctx context.Context, store *pgx.Conn, reader *TypeOIDReader) (*Renumbering, error) {
-	if isDue, err := pgclient.QueryValue[bool](ctx, store, "SELECT NOT slipstream.can_assign_type_oids() AND NOT EXISTS (SELECT FROM pg_prepared_xacts)"); !isDue {
+	if isDue, err := pgclient.QueryValue[bool](ctx, store, "SELECT NOT slipstream.can_assign_type_oids()"); !isDue {
 		return nil, err
 	}
 	oids, err := pgclient.QueryRows(ctx, store, pgx.RowTo[uint32], "SELECT oid FROM slipstream.object WHERE class IN ('type', 'relation', 'extension') AND sub = 0")
 	if err != nil {
 		return nil, err
 	}
-	rows, isRead := reader.read(ctx, oids)
-	if !isRead {
-		return nil, ctx.Err()
+	rows, err := reader.read(ctx, oids)
+	if err != nil {
+		return nil, err
 	}
 	renumbering := &Renumbering{[]primaryTypeRow{}}
 	for _, row := range rows {
@@ -55,7 +59,7 @@ func PlanRenumbering(ctx context.Context, store *pgx.Conn, reader *TypeOIDReader
 	return renumbering, nil
 }
 
-// Run returns the number of tables that have to be copied. store is the only session of a server without autovacuum,
+// Run returns the number of tables that have to be copied. store is the only session of a server without autovacuum or prepared transactions,
 // whose OID counter is at FirstStoreOID or above. The caller then stops that server.
 func (r *Renumbering) Run(ctx context.Context, store *pgx.Conn) (copyCount int, err error) {
 	err = pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
@@ -102,7 +106,7 @@ func discardOutdatedRows(ctx context.Context, store *pgx.Conn, evictionMap json.
 		"SELECT coalesce(id, 0), store_oid, store_oid::regclass::text FROM pg_temp.list_outdated_tables($1) store_oid LEFT JOIN slipstream.table_state USING (store_oid)", evictionMap)
 	for _, table := range tables {
 		if table.ID == 0 {
-			return 0, fmt.Errorf("the values of table %s contain OIDs of types, and it cannot be copied", table.Name)
+			return 0, fmt.Errorf("%w: the values of table %s contain OIDs of types, and it cannot be copied", ErrCannotRenumber, table.Name)
 		}
 		_, err := store.Exec(ctx, "SELECT slipstream.truncate_table($1)", table.StoreOID)
 		if err = cmp.Or(err, tablestate.RequestCopy(ctx, store, table.ID, tablestate.CauseRenumberedTypes, "")); err != nil {

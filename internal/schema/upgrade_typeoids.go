@@ -2,8 +2,7 @@ package schema
 
 import (
 	"context"
-	"log/slog"
-	"sync"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,26 +13,18 @@ import (
 )
 
 // A peer or a relay of release bbbd2b3 or earlier describes no OIDs of types. They are fixed, so the primary's present catalog has
-// them, unless the object has been dropped since. If the primary does not answer, the types keep the store's own OIDs.
+// them, unless the object has been dropped since. If the primary does not answer, the seed or the schema change fails and is retried.
 
-const (
-	typeOIDsTimeout = 5 * time.Second
-	// typeOIDsRetryDelay keeps a primary that does not answer from delaying each schema change.
-	typeOIDsRetryDelay = time.Minute
-)
+const typeOIDsTimeout = 5 * time.Second
 
 // TypeOIDReader reads the OIDs of types on the primary.
 type TypeOIDReader struct {
 	connect func(context.Context) (*pgx.Conn, error)
-	logger  *slog.Logger
-
-	mutex   sync.Mutex
-	retryAt time.Time
 }
 
 // NewTypeOIDReader takes the function that connects to the primary.
-func NewTypeOIDReader(connect func(context.Context) (*pgx.Conn, error), logger *slog.Logger) *TypeOIDReader {
-	return &TypeOIDReader{connect: connect, logger: logger}
+func NewTypeOIDReader(connect func(context.Context) (*pgx.Conn, error)) *TypeOIDReader {
+	return &TypeOIDReader{connect: connect}
 }
 
 // typeOIDsRow has the value of typeOIDsField or memberTypesField for one object.
@@ -50,25 +41,19 @@ FROM pg_catalog.pg_type t WHERE oid = ANY ($1::oid[] || ARRAY(SELECT reltype FRO
 UNION ALL SELECT 'extension', extension_oid, convert_to(/* member types */::text, getdatabaseencoding())
 FROM (SELECT oid FROM pg_catalog.pg_extension WHERE oid = ANY ($1)) e(extension_oid)`)
 
-// read logs a failure, and then returns no rows.
-func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOIDsRow, isRead bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if time.Now().Before(t.retryAt) {
-		return nil, false
-	}
-	timedCtx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
+func (t *TypeOIDReader) read(ctx context.Context, oids []uint32) (rows []typeOIDsRow, err error) {
+	ctx, cancel := context.WithTimeout(ctx, typeOIDsTimeout)
 	defer cancel()
-	primary, err := t.connect(timedCtx)
+	primary, err := t.connect(ctx)
 	if err == nil {
-		defer primary.Close(timedCtx)
-		rows, err = pgclient.QueryRows(timedCtx, primary, pgx.RowToStructByPos[typeOIDsRow], listTypeOIDsSQL, oids)
+		defer primary.Close(ctx)
+		rows, err = pgclient.QueryRows(ctx, primary, pgx.RowToStructByPos[typeOIDsRow], listTypeOIDsSQL, oids)
 	}
-	if err != nil && ctx.Err() == nil {
-		t.retryAt = time.Now().Add(typeOIDsRetryDelay)
-		t.logger.Warn("the types that an earlier release has described keep this replica's own OIDs, because the primary could not be read", "error", err)
+	if err != nil {
+		// The text hides the SQLSTATE, which is no evidence against the store.
+		return nil, fmt.Errorf("waiting for the primary, which has the OIDs of the types that an earlier release has described: %s", err.Error())
 	}
-	return rows, err == nil
+	return rows, nil
 }
 
 // completeTypeOIDs adds the OIDs to the descriptions of the types that are about to be created.
@@ -87,11 +72,11 @@ func (r *reconciler) completeTypeOIDs(ctx context.Context) error {
 	if canAssign, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.can_assign_type_oids()"); !canAssign {
 		return err
 	}
-	rows, _ := r.options.TypeOIDReader.read(ctx, oids)
+	rows, err := r.options.TypeOIDReader.read(ctx, oids)
 	for _, row := range rows {
 		if o := incomplete[description.ObjectKey{Class: row.Class, OID: row.OID}]; o != nil {
 			o.fields[choose(o.hasType(), typeOIDsField, memberTypesField)], o.dirty = row.Encoded, true
 		}
 	}
-	return nil
+	return err
 }

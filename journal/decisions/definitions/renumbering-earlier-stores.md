@@ -29,6 +29,17 @@ The first guess was that a repair equals a seed. But only arrays, rows, ranges a
 PostgreSQL's type cache never expects an OID to name another type, and an automatic `ANALYZE` that began earlier would store old OIDs afterwards. Locking `pg_class` instead would block
 logins, which the replica takes for a hung store. The first stop also lets `pg_resetwal` move the counter out of the primary's range.
 
+## When it fails
+
+At first a store that could not be renumbered served its own OIDs, with a note in `status`. That was a wrong answer.
+
+| Option | Result |
+|---|---|
+| Refuse the statements whose results or parameters have such a type | Not built. OIDs also reach a client inside binary records and arrays, through `pg_type`, and through `regtype`. No list of those would be complete by construction. |
+| **Admit no client** | Chosen. The replica retries until the primary answers, gives up its prepared work, and seeds after an error that would recur. |
+
+The price is that the first start after an upgrade needs the primary even for reads that accept any staleness.
+
 ## Cost
 
 With a store of the real bbbd2b3 and 84 types, on PostgreSQL 16 and a busy machine, the step took 0.9 s including both stops.

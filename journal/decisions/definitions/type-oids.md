@@ -25,8 +25,8 @@ A type that cannot get its OID keeps the store's own, and nothing is refused. Th
 
 | Case | Decision |
 |---|---|
-| A store of an earlier release | It is [renumbered in place](renumbering-earlier-stores.md). If that fails, it keeps all its OIDs, also for new types. |
-| A peer or a relay of bbbd2b3 describes no OIDs | The replica reads them on the primary, where they never change. Replicas are upgraded before relays, so this also happens during apply. Rejecting such peers was the alternative, and would not have covered the relays. |
+| A store of an earlier release | It is [renumbered in place](renumbering-earlier-stores.md). It admits no client before that. |
+| A peer or a relay of bbbd2b3 describes no OIDs | The replica reads them on the primary, where they never change, and retries until that answers. Replicas are upgraded before relays, so this also happens during apply. Rejecting such peers was the alternative, and would not have covered the relays. |
 | The OID is in use | No eviction: the occupant can be a shadow table that other sessions are writing. |
 
 Polling alone told the routers up to a second after the commit. So the schema change itself sets the state, and the first one waits 1 s before its commit if a router is connected.
@@ -58,5 +58,4 @@ store's own range, it passed without those two comparisons.
 
 ## Open
 
-- On a store of an earlier release that cannot be renumbered, a driver that shares its types among connections still gets that store's OIDs.
 - Not tested: the type cache keeps a range's collation and comparison function. If one session creates those, uses the range, rolls back and creates all again, that entry is outdated.
