@@ -41,6 +41,9 @@ func decodeCaptureEvent(e *description.Entry) (captureEvent, error) {
 func (c captureEvent) apply(uncapturedXIDs map[capture.Scope]uint32, snapshots SnapshotControl) {
 	if c.isUncaptured {
 		uncapturedXIDs[c.Scope] = c.xid
+		if c.Scope == capture.ScopeObjects { // Its capture follows the writers that the other mark awaits.
+			delete(uncapturedXIDs, capture.ScopeFiles)
+		}
 		snapshots.Suspend(c.Scope == capture.ScopeAccess)
 	} else if c.IsComplete || uncapturedXIDs[c.Scope] == c.xid {
 		delete(uncapturedXIDs, c.Scope)

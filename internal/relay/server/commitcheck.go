@@ -33,6 +33,7 @@ const (
 //     would mark it. So is the first one after each capture, which can be older than the probe.
 //  3. A capture of the roles is marked too, unless the catalogs are still those that replicas have audited. It can include a membership
 //     whose transaction has also revoked a privilege.
+//  4. If a probe differs only in the files of tables, fileWriters marks the commits that can precede the last write of their pg_class rows.
 //
 // Replicas publish nothing from a mark to its capture. The methods other than those of the interface accept a nil receiver.
 type commitChecker struct {
@@ -40,6 +41,7 @@ type commitChecker struct {
 	hashPath string
 	failures errorlog.Limiter
 	pauser   commandPauser
+	files    fileWriters
 
 	// roles and catalogVersion are the latest probe. An empty hash or version differs from every other.
 	roles          capture.RoleSnapshot
@@ -67,7 +69,7 @@ func (c *commitChecker) startLog(ctx context.Context) {
 		return
 	}
 	c.hasSnapshot, c.hasRoleChange, c.hasCatalogChange, c.needsMark = false, false, false, false
-	c.retryTime, c.savedHash = time.Time{}, c.roles.Hash
+	c.retryTime, c.savedHash, c.files = time.Time{}, c.roles.Hash, fileWriters{}
 	datadir.WriteHint(c.hashPath, c.savedHash)
 }
 
@@ -124,7 +126,9 @@ func (c *commitChecker) CheckRoleCapture(ctx context.Context, xid uint32) ([]byt
 }
 
 // NeedsCheck implements source.CommitChecker.
-func (c *commitChecker) NeedsCheck(xid uint32) bool { return c.needsMark || !c.isCovered(xid) }
+func (c *commitChecker) NeedsCheck(xid uint32) bool {
+	return c.needsMark || !c.isCovered(xid) || c.files.needsCheck(xid)
+}
 
 // CheckCommit implements source.CommitChecker.
 func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, error) {
@@ -136,14 +140,16 @@ func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, er
 		c.saveHash()
 	}
 	if !c.needsMark {
-		return nil, nil
+		return c.files.checkCommit(xid), nil
 	}
 	c.needsMark = false
 	writes := description.UncapturedWrites{}
 	if c.hasRoleChange {
 		writes[description.CatalogWrite{Catalog: description.SharedCatalogs}] = xid
 	}
-	if c.hasCatalogChange {
+	// A capture of the roles alone could end the mark before the writers of new files.
+	if c.hasCatalogChange || c.files.isAwaiting() {
+		c.files = fileWriters{}
 		writes[description.CatalogWrite{Catalog: "pg_class"}] = xid
 		c.pauser.observeMark(ctx, xid)
 	}
@@ -162,7 +168,9 @@ func (c *commitChecker) markCommit(xid uint32, writes description.UncapturedWrit
 // probeCatalogs returns "" after a failure, which the heartbeats report.
 func (c *commitChecker) probeCatalogs(ctx context.Context) (version string) {
 	_ = c.poller.secretsSession.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		version, err = capture.ProbeCatalogs(ctx, conn)
+		var writerXIDs []uint32
+		version, writerXIDs, err = capture.ProbeCatalogsAndFiles(ctx, conn)
+		c.files.addProbe(writerXIDs)
 		return err
 	})
 	return version
@@ -174,6 +182,7 @@ func (c *commitChecker) probePrimary(ctx context.Context, xid uint32) error {
 	roles, startTime, err := c.waitForSnapshot(ctx, xid)
 	var catalogVersion string
 	if err == nil {
+		c.files.expireProbes()
 		catalogVersion = c.probeCatalogs(ctx)
 	}
 	if ctx.Err() != nil {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/testsupport"
 )
 
@@ -56,26 +58,71 @@ func TestCommitIsCheckedOnlyOnceItIsVisible(t *testing.T) {
 	}
 }
 
-// The row commits under a revocation. Both transactions leave the catalogs that TRUNCATE alone would leave.
-func TestTruncateHidesAnUndoneWriteToItsTable(t *testing.T) {
+// The catalogs after each case are those that TRUNCATE or VACUUM FULL alone would leave.
+func TestCommitsBeforeTheLastWriterOfANewFileAreMarked(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
 	conn := server.Open(t)
-	pgtest.Exec(t, conn, "CREATE TABLE note (id serial PRIMARY KEY)")
+	pgtest.Exec(t, conn, "CREATE TABLE note (id serial PRIMARY KEY); CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY)")
 	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 	poller := newCatalogPoller(Config{PrimaryDSN: server.TCPDSN(), Logger: slog.New(slog.DiscardHandler)})
 	defer poller.secretsSession.Close()
 	checker := newCommitChecker(poller, filepath.Join(t.TempDir(), roleHashFileName))
-	var checkErr error
-	for attempt := 0; attempt < 10 && checkErr == nil; attempt++ { // The first TRUNCATE and a query that exceeds its timeout cause a mark.
-		checker.startLog(t.Context())
-		pgtest.Exec(t, conn, "BEGIN; UPDATE pg_class SET relrowsecurity = true WHERE relname = 'note'; INSERT INTO note DEFAULT VALUES")
-		xid := pgtest.QueryValue[uint32](t, conn, "SELECT pg_current_xact_id()::xid")
-		pgtest.Exec(t, conn, "COMMIT; UPDATE pg_class SET relrowsecurity = false WHERE relname = 'note'; TRUNCATE note")
-		mark, err := checker.CheckCommit(t.Context(), xid)
-		if testsupport.RequireNoError(t, err); mark == nil {
-			checkErr = errors.New("the commit has no mark")
+	const (
+		insert = "INSERT INTO note DEFAULT VALUES;"
+		write  = "UPDATE pg_class SET relrowsecurity = true WHERE relname = 'note';"
+		undo   = "UPDATE pg_class SET relrowsecurity = false WHERE relname = 'note';"
+		// probe checks the commits since the previous one.
+		probe = "probe"
+	)
+	for _, testCase := range []struct {
+		// pgoutput shows the transactions that end with insert.
+		transactions []string
+		expected     string
+	}{
+		{[]string{"TRUNCATE note;" + insert, insert}, "none none"},
+		{[]string{insert, "TRUNCATE scratch"}, "none"},
+		{[]string{write + insert, insert, undo, "TRUNCATE note;" + insert, insert}, "mark none end none"},
+		{[]string{"TRUNCATE note;" + write + insert, undo + "TRUNCATE note;" + insert}, "mark end"},
+		{[]string{"TRUNCATE note;" + write + insert, undo, probe, insert, probe, insert}, "mark none end"},
+		{[]string{write + insert, undo, "VACUUM FULL note", probe, insert, "TRUNCATE note;" + insert}, "mark mark end"},
+	} {
+		var results []string
+		// The first TRUNCATE and a query that exceeds its timeout cause an audit.
+		pgtest.WaitUntil(t, "a case causes no audit", func() bool {
+			checker.startLog(t.Context())
+			results = nil
+			auditCount := poller.countCommits()
+			var xids []uint32
+			for _, sql := range append(testCase.transactions, probe) {
+				switch {
+				case sql == probe:
+					for _, xid := range xids {
+						results = append(results, checkFileMark(t, checker, xid))
+					}
+					xids = nil
+				case strings.HasSuffix(sql, insert):
+					pgtest.Exec(t, conn, "BEGIN;"+sql)
+					xids = append(xids, pgtest.QueryValue[uint32](t, conn, "SELECT pg_current_xact_id()::xid"))
+					pgtest.Exec(t, conn, "COMMIT")
+				default:
+					pgtest.Exec(t, conn, sql)
+				}
+			}
+			return poller.countCommits() == auditCount
+		})
+		if actual := strings.Join(results, " "); actual != testCase.expected {
+			t.Errorf("the commits of %q got %q, expected %q", testCase.transactions, actual, testCase.expected)
 		}
 	}
-	testsupport.ExpectKnownIssue(t, "An undone catalog write beside a TRUNCATE on pgoutput", "no mark", checkErr)
+}
+
+func checkFileMark(t *testing.T, checker *commitChecker, xid uint32) string {
+	t.Helper()
+	if !checker.NeedsCheck(xid) {
+		return "none"
+	}
+	payload, err := checker.CheckCommit(t.Context(), xid)
+	testsupport.RequireNoError(t, err)
+	return map[string]string{"": "none", string(description.EncodeFileMark(xid)): "mark", string(description.EncodeFileMarkEnd()): "end"}[string(payload)]
 }

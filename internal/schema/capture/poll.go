@@ -22,6 +22,8 @@ const (
 	ScopeAccess Scope = "access"
 	// ScopeObjects has the catalogs that AuditCatalogs reads.
 	ScopeObjects Scope = "objects"
+	// ScopeFiles has the pg_class rows of tables with a new file. It has no capture: the relay that marks a commit also ends the mark.
+	ScopeFiles Scope = "files"
 )
 
 // AccessCatalogs are those of ScopeAccess.
@@ -58,10 +60,18 @@ func AuditCatalogs(ctx context.Context, primary *pgx.Conn, isExhaustive bool) (h
 // ProbeCatalogs returns a value that changes with every committed write to a catalog row that AuditCatalogs reads, and with the connection.
 // Temporary tables and functions do not change it, and neither does a write of a pg_class row that only replaces its file, as TRUNCATE does.
 func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ error) {
-	if err := primary.QueryRow(ctx, "SELECT slipstream.probe_catalogs()").Scan(&version); err != nil {
-		return "", fmt.Errorf("probe the catalogs: %w", err)
+	version, _, err := ProbeCatalogsAndFiles(ctx, primary)
+	return version, err
+}
+
+// ProbeCatalogsAndFiles is ProbeCatalogs that also returns the transactions or subtransactions which have last written
+// the pg_class rows of the published tables that have a new file since the connection's previous probe.
+func ProbeCatalogsAndFiles(ctx context.Context, primary *pgx.Conn) (version string, writerXIDs []uint32, _ error) {
+	if err := primary.QueryRow(ctx, `SELECT version, nullif(current_setting('slipstream.file_writers', true), '')::xid[]
+		FROM slipstream.probe_catalogs() version`).Scan(&version, &writerXIDs); err != nil {
+		return "", nil, fmt.Errorf("probe the catalogs: %w", err)
 	}
-	return version, nil
+	return version, writerXIDs, nil
 }
 
 // RegistryCatalogOIDs has the system catalogs that are registries of every extension with hooks.

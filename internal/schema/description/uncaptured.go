@@ -102,6 +102,16 @@ func (w UncapturedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enco
 	return scopes, EncodeEvents(entries...)
 }
 
+// EncodeFileMark returns the Payload that suspends snapshots for capture.ScopeFiles at the commit of xid.
+func EncodeFileMark(xid uint32) []byte {
+	return EncodeEvents(EncodeEvent(ClassUncaptured, xid, Fields{"scope": fmt.Appendf(nil, "%q", capture.ScopeFiles)}))
+}
+
+// EncodeFileMarkEnd returns the Payload that ends the suspension of any EncodeFileMark.
+func EncodeFileMarkEnd() []byte {
+	return EncodeEvents(EncodeEvent(ClassCaptured, 0, Fields{"scope": fmt.Appendf(nil, "%q", capture.ScopeFiles), "isComplete": []byte("true")}))
+}
+
 // IsFromCommand reports whether a payload describes catalog rows that its transaction has written, unlike a relay's captures and audits.
 func IsFromCommand(payload []byte) bool {
 	return !DescribesRoles(payload) &&

@@ -63,6 +63,21 @@ An independent tester (a model) found two ordinary loops that the delay did not 
 | Create and drop a temporary view | 0.1 to 0.3 s | 0.1 to 0.8 s | 0.1 s | The probe omits the rules, policies and parents of temporary relations. |
 | `REFRESH MATERIALIZED VIEW` | 0.2 to 0.7 s | 1.5 to 3.3 s | 1.3 to 2.5 s | None. The cause was not looked for. |
 
+## A write that a new file hides
+
+A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave.
+
+| Option | Verdict |
+|---|---|
+| Count every new row version as a change | It finds the write, but beside a `TRUNCATE` every 10 ms a replica published nothing until the test's timeout: no trigger can pause that command. |
+| Use pgoutput's repeated Relation message | It also follows `TRUNCATE`, so a write inside a truncating transaction stays hidden. |
+| Compare the old row's `xmax` with the new row's `xmin` | It needs a held snapshot, and fails for two `TRUNCATE`s between two probes. |
+| Publish only the last commit that a probe covers | The relay learns which one that is only from the next commit, and a snapshot is not always a prefix of the commit order. |
+| **Mark the commits before the row's last writer, and end the mark at that writer's commit** | Chosen (`filewriters.go`). The probe has seen the version that this commit leaves, so it needs no audit. A `TRUNCATE` that is the first commit of its probe gets no mark. |
+
+pgoutput shows neither `VACUUM FULL` nor the ID of a subtransaction. Their mark ends two probes later or at a heartbeat, so an uninterrupted series of them makes replicas stale.
+The probe now reads the versions and the content of `pg_class` on one snapshot: otherwise it could attribute an unchanged content to the writer that had changed it.
+
 ## Wrong guesses
 
 - That the assembler could use the connection's context. It also commits the summary of an undecodable transaction, after that context has ended.
@@ -70,10 +85,6 @@ An independent tester (a model) found two ordinary loops that the delay did not 
 
 ## Limits
 
-- A `pg_class` write that is undone, while the same table also gets a new file between the same two probes, leaves the catalog that the new file alone would leave. `TestTruncateHidesAnUndoneWriteToItsTable` is its expected failure.
-  A later attempt counted every new row version as a change. That found it, but beside a `TRUNCATE` every 10 ms a replica then published nothing until the test's timeout: no trigger can pause that command.
-  pgoutput repeats a table's Relation message after such a write, but also after `TRUNCATE`, so a write inside a truncating transaction stays hidden. The old row's `xmax` names only the first of its writers.
-  What would work is a weaker mark that ends at the last writer's commit without an audit. Replicas would need a new scope, and pgoutput shows neither a subtransaction's ID nor `VACUUM FULL`. It was not built.
 - A direct write to `pg_attribute` or `pg_index` alone is still found through its invalidation. A probe in the microseconds before that message finds it one check later. Reading `pg_locks` in each check would close this, but stalls the lock manager beside a large dump.
 - A capture of roles was not checked, so a new membership could precede the audit of a direct write in the same transaction. It now gets a probe of the catalogs alone (`TestMembershipAwaitsTheAuditOfItsTransaction`). A full check would mark it for its own roles, without end.
   The converse, an audit that preceded the capture of a revoked membership, was real too. An audit that has found rows now captures changed roles in its own transaction (`TestAuditIncludesTheRolesOfItsTransactions`).

@@ -35,20 +35,35 @@ EXCEPTION WHEN invalid_sql_statement_name THEN -- A failed call has deallocated 
     RETURN slipstream.probe_relations();
 END $$;
 
--- Whether a row of pg_class has a new version, but no new file, since this session's previous call. The write can have undone another.
-CREATE OR REPLACE FUNCTION slipstream.probe_class_versions(OUT has_new_version boolean) LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS slipstream.probe_class_versions();
+
+-- Compares pg_class with this session's previous call, on one snapshot. has_new_version is set if a row has a new version but no new file:
+-- the write can have undone another. The setting slipstream.file_writers gets the last writers of the published tables with a new file.
+CREATE OR REPLACE FUNCTION slipstream.probe_class_rows(OUT content_hash numeric, OUT has_new_version boolean) LANGUAGE plpgsql AS $$
 DECLARE
     previous_files oid[] := nullif(current_setting('slipstream.relation_files', true), '');
     previous_versions bigint[] := nullif(current_setting('slipstream.relation_versions', true), '');
     base_age bigint := age('3'::xid);
+    oids oid[];
     files oid[];
     versions bigint[];
+    writers xid[];
 BEGIN
-    SELECT array_agg(relfilenode), array_agg(hashtidextended(ctid, age(xmin) - base_age)) INTO files, versions
-    FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't' AND xmin <> '1';
-    has_new_version := EXISTS (SELECT file FROM unnest(files, versions) r(file, version)
-        WHERE version IN (SELECT unnest(versions) EXCEPT SELECT unnest(previous_versions)) IS TRUE INTERSECT SELECT unnest(previous_files));
-    PERFORM set_config('slipstream.relation_files', files::text, false), set_config('slipstream.relation_versions', versions::text, false);
+    SELECT sum(hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
+            relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
+            CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0)),
+        array_agg(oid) FILTER (WHERE has_version), array_agg(relfilenode) FILTER (WHERE has_version),
+        array_agg(hashtidextended(ctid, age(xmin) - base_age)) FILTER (WHERE has_version), array_agg(xmin) FILTER (WHERE has_version)
+    INTO content_hash, oids, files, versions, writers
+    FROM pg_class, LATERAL (SELECT relkind NOT IN ('i', 'I', 't') AND xmin <> '1') v(has_version) WHERE relnamespace <> 99 AND relpersistence <> 't';
+    WITH written AS (
+        SELECT * FROM unnest(oids, files, versions, writers) r(oid, file, version, writer)
+        WHERE previous_versions IS NOT NULL AND version IN (SELECT unnest(versions) EXCEPT SELECT unnest(previous_versions)) IS TRUE)
+    SELECT EXISTS (SELECT file FROM written INTERSECT SELECT unnest(previous_files)),
+        ARRAY(SELECT DISTINCT writer FROM written w, LATERAL (SELECT FROM pg_publication_rel WHERE prrelid = w.oid LIMIT 1) p)
+    INTO has_new_version, writers;
+    PERFORM set_config('slipstream.relation_files', files::text, false), set_config('slipstream.relation_versions', versions::text, false),
+        set_config('slipstream.file_writers', writers::text, true);
 END $$;
 
 -- probe_relations without the changes that alter no description, such as those of TRUNCATE, VACUUM and ANALYZE.
@@ -67,11 +82,7 @@ BEGIN
     IF previous ->> 'planVersion' = plan_version THEN
         RETURN previous ->> 'version';
     END IF;
-    has_new_version := slipstream.probe_class_versions();
-    SELECT sum(hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
-        relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
-        CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0))
-    INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't';
+    SELECT * INTO class_hash, has_new_version FROM slipstream.probe_class_rows();
     IF NOT has_new_version AND previous -> 'classHash' = to_jsonb(class_hash) THEN
         SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (
             SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid
