@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"debug/elf"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,9 +21,7 @@ import (
 // Its words only decide whether it is traced. The trace then shows which definitions it really uses.
 
 const (
-	// missingNameWord is the word that describeDefinitionsSQL adds to a source with a locale's collation that the store lacks.
-	missingNameWord = "slipstream_missing_name"
-	// superuserWord is the one that it adds to a SECURITY DEFINER function of a superuser of the primary.
+	// superuserWord is the word that describeDefinitionsSQL adds to a SECURITY DEFINER function of a superuser of the primary.
 	superuserWord = "slipstream_superuser_function"
 
 	hiddenErrorSuffix = ", and an exception handler could hide that"
@@ -41,12 +40,20 @@ var (
 			"If a function resets client_min_messages or sets it to log or lower, set client_encoding to UTF8."}
 )
 
+func newMissingLocaleError(name string) *pgwire.Error {
+	return &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+		Message: fmt.Sprintf("the query can use a locale that the primary has and this replica lacks, such as %+q", name) + hiddenErrorSuffix,
+		Hint:    "Run the query on the primary, or install the primary's locales and start the replica with an empty data directory."}
+}
+
 // unavailableKind is a value of the first column of slipstream.list_unavailable_objects.
 type unavailableKind string
 
 const (
 	// kindMissing is a name whose lookup fails, which leaves no trace.
 	kindMissing unavailableKind = "missing"
+	// kindLocale is such a name: that of a collation which only the primary's initdb has imported.
+	kindLocale unavailableKind = "locale"
 	// kindDenied is a function that a replica lets nobody, or fewer roles than the primary, call.
 	kindDenied unavailableKind = "denied"
 	// kindSuperuser is a function that the primary's superusers may call only on the primary, and kindParameter such a parameter.
@@ -58,7 +65,7 @@ const (
 
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
-	kindParameter: namesSuperuserParameter,
+	kindParameter: namesSuperuserParameter, kindLocale: usesMissingName,
 }
 
 type unavailableObject struct {
@@ -119,10 +126,14 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 			i.byOwner[object.functionOID] |= effect
 			i.byCall[object.functionOID] |= effect
 		}
-		i.hasMissingName = i.hasMissingName || object.kind == kindMissing
+		if object.kind == kindMissing {
+			i.missingNameError = errUnavailableObject
+		} else if object.kind == kindLocale && i.missingNameError == nil {
+			i.missingNameError = newMissingLocaleError(object.name)
+		}
 	}
 	for _, word := range statement.AppendWords(nil, "regtype regconfig regdictionary regcollation regoper regoperator") {
-		if i.hasMissingName { // A cast to one of these types looks up a computed name.
+		if i.missingNameError != nil { // A cast to one of these types looks up a computed name.
 			i.byWord[word] |= usesMissingName
 		}
 	}
@@ -151,7 +162,9 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 		return errUnknownSetting
 	case found&catchesErrors == 0:
 		return nil
-	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:
+	case found&(usesMissingName|computesSQL) != 0 && s.definitionIndex.missingNameError != nil:
+		return s.definitionIndex.missingNameError
+	case found&(usesMissingName|callsDeniedFunction) != 0:
 		return errUnavailableObject
 	case found&needsSuperuser != 0 && (s.login.canBecomeSuperuser || found&runsAsSuperuser != 0):
 		return errNeedsSuperuser

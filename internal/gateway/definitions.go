@@ -81,8 +81,6 @@ const describeDefinitionsSQL = `
 		 FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m),
 		(SELECT string_agg(DISTINCT (SELECT proname FROM pg_proc WHERE oid = m[1]::oid AND proacl IS NOT NULL), ' ')
 		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m),
-		(SELECT '` + missingNameWord + `' FROM regexp_matches(source, '\mcollate\s+(?:pg_catalog\.)?"([a-z]{2,3}[_-][^"%]+)"', 'gi') m
-		 WHERE NOT EXISTS (SELECT FROM pg_collation WHERE collname = m[1]::name) LIMIT 1),
 		CASE WHEN prosecdef AND pronamespace <> 'slipstream'::regnamespace AND pg_has_role(proowner, 'slipstream_superusers', 'USAGE')
 			THEN '` + superuserWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // statementEffects is the set of things that a statement may do, by itself or through the definitions that it names.
@@ -72,9 +73,10 @@ type effectIndex struct {
 	// global holds the effects of operators, casts and other definitions that a statement can use without a word.
 	global statementEffects
 	// byCall holds the errors that a call of a function can raise without a further query tree.
-	byCall         map[uint32]statementEffects
-	hasMissingName bool
-	graph          definitionGraph
+	byCall map[uint32]statementEffects
+	// missingNameError is nil unless the store lacks a name that the primary has.
+	missingNameError *pgwire.Error
+	graph            definitionGraph
 }
 
 var builtinEffects = makeEffectIndex(map[statementEffects]string{
@@ -103,7 +105,6 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,
 	namesSequence:       ambiguousSequenceWord,
 	namesSequenceColumn: "last_value is_called log_cnt",
-	usesMissingName:     missingNameWord,
 	runsAsSuperuser:     superuserWord,
 	altersTrace:         strings.Join(slices.Collect(maps.Keys(traceDefaults)), " "),
 })

@@ -196,6 +196,11 @@ BEGIN
             UNION ALL SELECT collname FROM pg_collation UNION ALL SELECT cfgname FROM pg_ts_config UNION ALL SELECT dictname FROM pg_ts_dict)) missing(name)
     WHERE missing.name <> '';
 
+    RETURN QUERY SELECT 'locale', 0::oid, missing.name, '' FROM (
+        SELECT string_to_table(definition ->> 'locales', E'\n') FROM slipstream.object WHERE class = 'database'
+        EXCEPT SELECT collname::text COLLATE "default" FROM pg_collation
+        WHERE collnamespace = 'pg_catalog'::regnamespace AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))) missing(name);
+
     -- A query can call a redefined built-in function through an operator or a system view.
     RETURN QUERY SELECT 'denied', oid, unnest(ARRAY[proname::text] || CASE WHEN oid < 16384 THEN ARRAY[''] END), '' FROM pg_proc
     WHERE proacl IS NOT NULL AND slipstream.is_function_denied(oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL;

@@ -18,7 +18,6 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE result text; BEGIN EXECUTE sql INTO result; RETURN result;` + handler + `
 		CREATE FUNCTION try_view() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (TABLE rotation);` + handler + `
 		CREATE FUNCTION try_inlined(note) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN capitalize('a');` + handler + `
-		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
 		CREATE FUNCTION try_setting() RETURNS text LANGUAGE plpgsql AS $$ BEGIN SET LOCAL deadlock_timeout = 500; RETURN 'set';` + handler + `
 		CREATE FUNCTION with_clause() RETURNS text SET deadlock_timeout = 500 RETURN 'set';
 		CREATE FUNCTION try_clause() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN with_clause();` + handler + `
@@ -32,7 +31,6 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		{"alice", "DO 'BEGIN PERFORM initcap(''a''); EXCEPTION/**/WHEN OTHERS THEN NULL; END'", refused},
 		{"alice", "SELECT try('SELECT pg_rotate_' || 'logfile()')", refused},
 		{"admin", "SELECT try_view()", refused},
-		{"alice", "SELECT try_collation()", refused},
 		{"admin", "SELECT try_setting()", refused},
 		{"admin", "SELECT try_clause()", refused},
 		{"alice", "SELECT try_as_owner()", refused},
@@ -46,7 +44,7 @@ func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
 		{"alice", readPage, "fallback"},
 		{"admin", "SELECT try_number('a'), try('SELECT count(*) > 0 FROM pg_stat_activity'), try('SELECT 1 / 0')", "fallback|true|fallback"},
 		{"admin", "SELECT try('SELECT set_config(''work_mem'', ''1MB'', true)')", "1MB"},
-		{"alice", "SELECT try_collation, try_number('1') FROM note AS n (try_collation)", "1|1"},
+		{"alice", "SELECT try_view, try_number('1') FROM note AS n (try_view)", "1|1"},
 	} {
 		c.checkReplica(formatLogin(step.role), step.sql, step.expected)
 	}
@@ -76,8 +74,6 @@ func TestHandlerCannotHideADeniedCommand(t *testing.T) {
 	c := startCluster(t, clustertest.Options{Fixture: `
 		CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE admin LOGIN SUPERUSER PASSWORD 'secret'; CREATE ROLE bob;
 		CREATE EXTENSION pg_trgm;
-		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY", "collcollate": "xx_YY", "collctype": "xx_YY"}')).*
-			FROM pg_collation c WHERE collname = 'POSIX';
 		CREATE FUNCTION run(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done'; END $$;
 		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
 		CREATE FUNCTION try_load() RETURNS text LANGUAGE plpgsql AS $$ BEGIN LOAD 'auto_explain'; RETURN 'done';` + handler + `
@@ -96,10 +92,32 @@ func TestHandlerCannotHideADeniedCommand(t *testing.T) {
 	}
 	c.checkBoth(admin, "SELECT try('SET LOCAL ROLE bob'), try('SET LOCAL app.role = 1'), try('SET LOCAL pg_trgm.similarity_threshold = 0.5')", "done|done|done")
 	c.checkBoth(alice, "SELECT try_load(), try('SET LOCAL ROLE bob')", "fallback|fallback")
-	// No server on this machine has the locale, so a physical standby runs the handler too.
+	// The primary lacks the locale too.
 	c.checkBoth(alice, `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx_YY"')`, "fallback")
 
 	c.exec("GRANT admin TO alice") // From here on, admin can assume only the roles that it was granted.
 	c.checkReplica(admin, "SELECT try('SET LOCAL RO' || 'LE bob')", refused)
 	c.checkReplica(admin, "SELECT try_role('bob')", refused)
+}
+
+// The primary's locale is simulated by a copy of POSIX, because both servers run on this machine.
+func TestHandlerCannotHideAMissingLocale(t *testing.T) {
+	t.Parallel()
+	const handler = " EXCEPTION WHEN OTHERS THEN RETURN 'fallback'; END $$;"
+	c := startCluster(t, clustertest.Options{Fixture: `
+		CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE TABLE note (id int PRIMARY KEY, body text); GRANT SELECT ON note TO alice;
+		INSERT INTO note VALUES (1, 'SELECT ''a'' < ''b'' COLLATE "xx_YY"');
+		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY"}')).* FROM pg_collation c WHERE collname = 'POSIX';
+		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
+		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
+		CREATE FUNCTION try_lookup(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1::regcollation;` + handler + `
+		CREATE FUNCTION try_number(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN ($1 COLLATE "C")::int;` + handler})
+	alice := formatLogin("alice")
+	for _, sql := range []string{
+		"SELECT try_collation()", "SELECT try(body) FROM note", `SELECT try_lookup('"xx' || '_YY"')`,
+		`DO 'BEGIN PERFORM ''a'' COLLATE "xx_YY"; EXCEPTION WHEN undefined_object THEN NULL; END'`,
+	} {
+		c.checkReplica(alice, sql, `55000 the query can use a locale that the primary has and this replica lacks, such as "xx_YY"...`)
+	}
+	c.checkBoth(alice, "SELECT try_collation, try_number('a') FROM note AS n (try_collation)", "1|fallback")
 }

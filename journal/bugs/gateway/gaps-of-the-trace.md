@@ -22,13 +22,14 @@ No text broke or forged a record of another session, and no tree reached `postgr
   source counts whether or not its branch runs.
 - Refusing each `SET ROLE` of a superuser under a handler would break ordinary code. It counts only for a built-in role, or while some superuser cannot assume every role.
 
-**Not changed.**
+**A missing locale in a `DO` block or computed SQL** gave the handler's fallback. Its lookup fails before any tree exists, and the primary did not describe the collations of `initdb`.
+It was first left open, because a standby on that machine also raises an error that the handler catches. But the SQLSTATEs differ, and a standby raises none if the expression does not use the collation.
 
-- *A missing locale in a `DO` block or computed SQL.* Its lookup fails before any tree exists, and the primary does not describe the collations
-  of `initdb`. Refusing every handler with dynamic SQL while one is missing would hit each replica that has fewer locales than its primary.
-  A physical standby on that machine also raises an error that the handler catches, and the test compares with such a server. The answers
-  differ only if the handler tells the two SQLSTATEs apart, or if the expression names the collation without using it.
-  Rows in the store's `pg_collation` for the primary's locales would give a standby's error. But definitions could then use them, and fail during apply and not with a refusal. That was not built.
+| Option | Outcome |
+|---|---|
+| Search the text for `COLLATE "name"`, as was done for functions | It misses SQL that comes from a parameter or a table, and refuses a name that the primary lacks too. Removed. |
+| Rows in the store's `pg_collation` for the primary's locales | A standby's error, and no refusal. But definitions could use them, and fail during apply. Not built. |
+| **Chosen:** the database's description lists the primary's locales, and those that the store lacks are missing names | Exact for named locales. A replica with fewer locales than its primary refuses each handler around computed SQL, and the error names a locale. |
 
 **A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
 Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one
@@ -38,4 +39,4 @@ under `log_parameter_max_length_on_error`, and a notice did under `log_statement
 **A client could assign the gateway's instructions to the store,** such as `slipstream_store.shows_catalogs`. Those two prefixes now count as misspelled settings, whose checks
 already cover every way to assign one (`TestClientCannotAssignAnInternalSetting`). A client that sends the first query of `pg_dump` is still taken for it.
 
-**Tests.** `traced_commands_test.go` and `TestHandlerCannotHideADeniedCommand`.
+**Tests.** `traced_commands_test.go` and `TestHandlerCannotHideADeniedCommand`, `TestHandlerCannotHideAMissingLocale`.

@@ -17,6 +17,4 @@ extension's types, collations and text search objects.
 - A missing base type has a shell in the store, which its functions' placeholders create. That shell outlasts `DROP EXTENSION`, so it counts only while something depends on it.
 - An inlined SQL function has no tree of its own, so it counts as every denied function that it names.
 
-**Limits.** The primary does not describe the collations that `initdb` imported. A quoted locale name after `COLLATE` in a function counts as
-missing if the store lacks it; one in a `DO` block or in computed SQL [does not](../../bugs/gateway/gaps-of-the-trace.md).
-The lookup of an absent extension's type can be caught until a relay has been upgraded.
+**Limits.** The lookup of an absent extension's type or [locale](../../bugs/gateway/gaps-of-the-trace.md) can be caught until a relay has been upgraded.

@@ -59,6 +59,8 @@ BEGIN
     SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
         'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text, 'mockSaltKey', slipstream.get_mock_salt_key(),
         'parameterPrivileges', slipstream.describe_parameter_privileges(), 'libraries', slipstream.describe_libraries(),
+        -- The collations that initdb has imported, which are no described objects.
+        'locales', (SELECT string_agg(collname, E'\n' ORDER BY collname) FROM pg_collation WHERE oid < 16384 AND collencoding IN (-1, encoding)),
         'builtinMemberships', (SELECT jsonb_agg(m || jsonb_build_object('member', member::bigint) ORDER BY member, m)
             FROM (SELECT DISTINCT member FROM pg_auth_members WHERE member BETWEEN 11 AND 16383) b, slipstream.describe_memberships(b.member, true) m),
         -- This session may have started before an ALTER DATABASE.
