@@ -23,6 +23,7 @@ import (
 //
 // The primary's versions are in the database's description, which a relay renews before replicas publish a commit that follows a restart.
 // Time zone data has no version, so it always counts as different. Apply itself compares the libraries that PostGIS loads.
+// Both can differ between two sessions of the primary, so a value that depends on them also has to arrive with its row.
 
 const zoneRules = "the rules of a time zone, whose version cannot be compared"
 
@@ -138,12 +139,37 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object) (refus
 		}
 		check.ComparesPostGIS = check.ComparesPostGIS || slices.ContainsFunc(column.Libraries, isPostGISLibrary)
 	}
-	if len(confirmed) > 0 {
+	if addSessionColumns(&check, columns); len(confirmed) > 0 {
 		addConfirmation(&check, confirmed)
 	} else if !check.ComparesPostGIS {
 		return "", nil, nil
 	}
 	return "", &check, nil
+}
+
+// addSessionColumns sets check.SessionColumns and check.SessionInputs.
+func addSessionColumns(check *tablestate.RowCheck, columns []generatedColumn) {
+	for _, column := range columns {
+		if len(column.listZones()) > 0 || slices.ContainsFunc(column.Libraries, isPostGISLibrary) {
+			check.SessionColumns = append(check.SessionColumns, column.Name)
+			for _, input := range column.Inputs {
+				check.SessionInputs = append(check.SessionInputs, input.Name)
+			}
+		}
+	}
+}
+
+// findSessionColumns gives the shadow table a RowCheck if it has SessionColumns. Its installation runs the table's other checks.
+func (b *shadowBuilder) findSessionColumns(ctx context.Context) error {
+	if b.shadow.Projection == nil {
+		return nil
+	}
+	columns, err := pgclient.QueryRows(ctx, b.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, b.shadow.StoreOID)
+	var check tablestate.RowCheck
+	if addSessionColumns(&check, columns); len(check.SessionColumns) > 0 {
+		b.shadow.RowCheck = &check
+	}
+	return err
 }
 
 // findRefusal takes the column's result of findDifference, and returns why the store cannot compute its values, or "".

@@ -52,7 +52,7 @@ func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, o
 	if err := b.exec(ctx, "%s SET LOCAL lock_timeout = '500ms'", script.FormatSettings("SET LOCAL ", ";")); err != nil {
 		return Shadow{}, err
 	}
-	for _, step := range []func(context.Context) error{b.predictColumns, b.findTemplate, b.createTable, b.checkTypes, b.createIndexes} {
+	for _, step := range []func(context.Context) error{b.predictColumns, b.findTemplate, b.createTable, b.checkTypes, b.findSessionColumns, b.createIndexes} {
 		if err := step(ctx); err != nil {
 			return Shadow{}, err
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,13 +9,46 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/storedvalue"
 )
 
 // A generated value can depend on its writer's session: on its TimeZone, and on the zone files and libraries that it has loaded.
 // The source then sends the value, and apply compares it with the one that the store has computed. A difference leaves the table to a copy,
-// which refuses it while the primary has such a row.
+// which refuses it while the primary has such a row. So does a value that the source has not sent, unless its only time zone is UTC.
 
-var errOtherGeneratedValue = errors.New("the primary has stored another value than this replica computes")
+var (
+	errOtherGeneratedValue  = errors.New("the primary has stored another value than this replica computes")
+	errUnsentGeneratedValue = errors.New("the source has not sent a value that depends on time zone data or PostGIS; " +
+		"use the wal source or PostgreSQL 18, or a trigger in place of the generated column")
+)
+
+// isComparable reports whether value, which the source has sent for the generated column c, is the stored one. pgoutput rounds the text of some types.
+func (c column) isComparable(value change.Value) bool {
+	return !value.IsUnchanged() && (!c.IsStored || value.IsNull() || bytes.HasPrefix(value.Data(), []byte(storedvalue.Prefix)))
+}
+
+// lacksSessionValue reports whether the store would compute one of RowCheck.SessionColumns for a row that lacks the primary's value.
+func (d *tableDefinition) lacksSessionValue(operation *rowset.Operation) bool {
+	check := d.rowCheck
+	if len(check.SessionColumns) == 0 || operation.Kind != rowset.Insert && !d.assignsColumn(operation, check.SessionInputs) {
+		return false
+	}
+	var values []change.Value
+	for _, row := range operation.Rows {
+		if values, _ = row.Generated.Split(values[:0]); len(values) == 0 { // The projection has validated the tuple.
+			return true
+		}
+		for _, listed := range d.storeColumns {
+			if slices.Contains(check.SessionColumns, listed.Name) {
+				value := values[slices.Index(operation.Table.Projection.GeneratedNames, listed.Name)]
+				if isKeptOutOfLine := value.IsUnchanged() && listed.Length < 0 && operation.Kind != rowset.Insert; !isKeptOutOfLine && !listed.isComparable(value) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
 
 // hasGeneratedValues reports whether the source has sent those of one of the rows.
 func hasGeneratedValues(operation *rowset.Operation) bool {
@@ -22,7 +56,7 @@ func hasGeneratedValues(operation *rowset.Operation) bool {
 		slices.ContainsFunc(operation.Rows, func(row rowset.Row) bool { return len(row.Generated) > 0 })
 }
 
-// addComparedWrite queues an operation that hasGeneratedValues. The pipeline's run then sets rows.differs.
+// addComparedWrite queues an operation that hasGeneratedValues. The pipeline's run then sets rows.failure.
 func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifiedRows) {
 	definition, names := operation.Table.Definition.(*tableDefinition), operation.Table.Projection.GeneratedNames
 	if operation.Kind != rowset.Insert {
@@ -38,8 +72,7 @@ func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifie
 			row.Key, row.Values = definition.selectNewKey(operation.Kind, row), nil
 		}
 		for index, listed := range definition.storeColumns {
-			// pgoutput rounds the text of a column that IsStored.
-			if valueIndex := slices.Index(names, listed.Name); len(values) > 0 && valueIndex >= 0 && !values[valueIndex].IsUnchanged() && !listed.IsStored {
+			if valueIndex := slices.Index(names, listed.Name); len(values) > 0 && valueIndex >= 0 && listed.isComparable(values[valueIndex]) {
 				compared[index], row.Values = 1, append(row.Values, values[valueIndex]...)
 			}
 		}
@@ -48,7 +81,7 @@ func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifie
 	rows = &unverifiedRows{definition: definition}
 	for compared, group := range groups {
 		s.addArrayStatement(&rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: compared, Rows: group}, listOtherGenerated, nil).
-			onRow = func([][]byte) { rows.differs = true }
+			onRow = func([][]byte) { rows.failure = errOtherGeneratedValue }
 	}
 	return rows
 }

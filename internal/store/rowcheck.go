@@ -16,8 +16,10 @@ type unverifiedRows struct {
 	definition *tableDefinition
 	// inputs are the values of tablestate.RowCheck.FormatInputs, once the pipeline has run.
 	inputs []string
-	// needsConfirmation is set by addRowCheck, and differs by the statements of addComparedWrite.
-	needsConfirmation, differs bool
+	// needsConfirmation is set by addRowCheck.
+	needsConfirmation bool
+	// failure is set if no confirmation can replace a copy.
+	failure error
 }
 
 // addRowCheck appends the operation's unverifiedRows to pending, if it has any. It precedes the operation's own statements.
@@ -27,7 +29,9 @@ func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Opera
 		return pending
 	}
 	rows := &unverifiedRows{definition: definition, needsConfirmation: true}
-	if definition.assignsComparedInput(operation) {
+	if definition.lacksSessionValue(operation) {
+		rows.failure = errUnsentGeneratedValue
+	} else if definition.assignsColumn(operation, definition.rowCheck.Columns) {
 		s.addArrayStatement(operation, listComparedInputs, nil).onRow = func(values [][]byte) { rows.inputs = append(rows.inputs, string(values[0])) }
 	} else if !definition.rowCheck.ComparesPostGIS {
 		return pending
@@ -35,10 +39,10 @@ func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Opera
 	return append(pending, rows)
 }
 
-// assignsComparedInput is false for an update after which the store keeps the generated values, because all their inputs are unchanged.
-func (d *tableDefinition) assignsComparedInput(operation *rowset.Operation) bool {
+// assignsColumn is false for an update that keeps all those columns out of line. The store then keeps the values that it has generated from them.
+func (d *tableDefinition) assignsColumn(operation *rowset.Operation, names []string) bool {
 	for index, input := range d.columns {
-		if (operation.Unchanged == "" || operation.Unchanged[index] == 0) && slices.Contains(d.rowCheck.Columns, input.Name) {
+		if (operation.Unchanged == "" || operation.Unchanged[index] == 0) && slices.Contains(names, input.Name) {
 			return true
 		}
 	}
@@ -54,13 +58,11 @@ func (s *session) verifyRows(ctx context.Context, pending []*unverifiedRows) err
 		return err
 	}
 	for _, rows := range pending {
-		var err error
-		if rows.differs {
-			err = errOtherGeneratedValue
-		} else if rows.needsConfirmation {
+		err := rows.failure
+		if err == nil && rows.needsConfirmation {
 			err = s.store.config.Schema.RowComparer.CompareRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
 		}
-		if id := rows.definition.id; rows.differs || pgclient.IsDefinitionFailure(err) {
+		if id := rows.definition.id; rows.failure != nil || pgclient.IsDefinitionFailure(err) {
 			return &rowset.TableError{Table: id, Err: fmt.Errorf("%w: %w", change.UnverifiedRowError{Table: id}, err)}
 		} else if err != nil {
 			return err

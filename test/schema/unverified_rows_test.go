@@ -9,6 +9,44 @@ import (
 	"slipstream/internal/testsupport"
 )
 
+// sendsGeneratedValues reports whether the relay delivers the stored values of an expression with a time zone.
+func sendsGeneratedValues(t *testing.T, c *clustertest.Cluster) bool {
+	t.Helper()
+	return c.GetRelayStatus(t, 0).Source == "wal" ||
+		pgtest.QueryValue[bool](t, c.ConnectPrimary(t), "SELECT current_setting('server_version_num')::int >= 180000")
+}
+
+// The writer can have loaded other zone files than any session that could confirm its rows, so only a copy has its values.
+func TestUnsentValueOfATimeZoneCausesACopy(t *testing.T) {
+	t.Parallel()
+	const columns = "(id int PRIMARY KEY, moment timestamptz DEFAULT 'epoch', local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE '%s') STORED)"
+	scripts := map[string]string{
+		"inserted": "INSERT INTO inserted VALUES (2)",
+		"updated":  "UPDATE updated SET moment = moment",
+		"moved":    "UPDATE moved SET id = 2",
+		"reloaded": "TRUNCATE reloaded; INSERT INTO reloaded SELECT generate_series(1, 20000)",
+		"deleted":  "DELETE FROM deleted",
+		"utc":      "INSERT INTO utc VALUES (2)",
+	}
+	var fixture string
+	for table := range scripts {
+		zone := map[bool]string{false: "Asia/Seoul", true: "UTC"}[table == "utc"]
+		fixture += fmt.Sprintf("CREATE TABLE %s %s; INSERT INTO %[1]s VALUES (1);", table, fmt.Sprintf(columns, zone))
+	}
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: fixture, AllowsRepairs: true})
+	isSent := sendsGeneratedValues(t, c)
+	for table, script := range scripts {
+		generation := getGeneration(t, c, table)
+		c.ExecPrimary(t, script)
+		waitForCopies(t, c)
+		expectsCopy := !isSent && table != "deleted" && table != "utc"
+		if isCopied := getGeneration(t, c, table) != generation; isCopied != expectsCopy {
+			t.Errorf("after %s the table was copied: %t, expected %t", script, isCopied, expectsCopy)
+		}
+	}
+	c.CompareTables(t)
+}
+
 func TestRowWithAbbreviationIsComparedWithTheStoredValue(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, checkRowsWithAbbreviations)
@@ -32,7 +70,7 @@ func checkRowsWithAbbreviations(t *testing.T, source string) {
 	if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, c.ConnectPrimary(t), sql); actual != expected {
 		t.Errorf("%s returned %s, expected %s", sql, actual, expected)
 	}
-	if actual := getGeneration(t, c, "named"); actual != expectedGeneration {
+	if actual := getGeneration(t, c, "named"); actual != expectedGeneration && sendsGeneratedValues(t, c) {
 		t.Errorf("the table with a full name has the generation %d, expected %d", actual, expectedGeneration)
 	}
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
@@ -47,8 +85,9 @@ func TestRowCheckIgnoresUnreadJSONMembers(t *testing.T) {
 	checkNoCopy := func(sql string) error {
 		expected := getGeneration(t, c, "event")
 		c.ExecPrimary(t, sql)
+		waitForCopies(t, c)
 		c.CompareTables(t)
-		if actual := getGeneration(t, c, "event"); actual != expected {
+		if actual := getGeneration(t, c, "event"); actual != expected && sendsGeneratedValues(t, c) {
 			return fmt.Errorf("table event was copied: its generation is %d, expected %d", actual, expected)
 		}
 		return nil
@@ -76,8 +115,9 @@ func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
 			"INSERT INTO event VALUES (1, NULL, rpad('Asia/Seoul', 9000))",
 		} {
 			c.ExecPrimary(t, sql)
+			waitForCopies(t, c)
 			c.CompareTables(t)
-			if actual := getGeneration(t, c, "event"); actual != expectedGeneration {
+			if actual := getGeneration(t, c, "event"); actual != expectedGeneration && sendsGeneratedValues(t, c) {
 				t.Fatalf("after %s, the table has the generation %d, expected %d", sql, actual, expectedGeneration)
 			}
 		}

@@ -24,6 +24,9 @@ type RowCheck struct {
 	AbbreviationSQL string `json:",omitempty"`
 	// ComparesPostGIS is set if the libraries that PostGIS has loaded must have the primary's versions.
 	ComparesPostGIS bool `json:",omitempty"`
+	// SessionColumns are the generated columns that depend on a library which each session of the primary loads for itself: time zone data,
+	// or one of PostGIS. No other session can confirm their values, so apply rejects a row that lacks them. SessionInputs are their inputs.
+	SessionColumns, SessionInputs []string `json:",omitempty"`
 }
 
 // Encode returns c as JSON in the database's encoding, or nil if c is nil.
@@ -33,6 +36,7 @@ func (c *RowCheck) Encode() []byte {
 	}
 	encoded, _ := json.Marshal(RowCheck{ // It has no field that can fail.
 		sqltext.WidenBytes(c.Difference), widenTexts(c.Columns), sqltext.WidenBytes(c.DigestSQL), sqltext.WidenBytes(c.AbbreviationSQL), c.ComparesPostGIS,
+		widenTexts(c.SessionColumns), widenTexts(c.SessionInputs),
 	})
 	return description.NarrowText(string(encoded))
 }

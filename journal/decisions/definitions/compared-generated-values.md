@@ -37,3 +37,19 @@ Version 14 has no staging publications, so its WAL source sends none either. The
 
 **Test.** `TestGeneratedValueOfAnotherSessionIsNeverRecomputed` has six kinds of write on both sources. The earlier program gave other rows in 11 of the 12 cases.
 A redefined UTC stands for another library: apply cannot tell the causes apart.
+
+## A row without its value is left to a copy
+
+The case that no comparison closes was a known wrong answer until apply stopped accepting such rows. A table's `RowCheck` names the columns that depend on zone data or PostGIS,
+and a written row that lacks one of their values is rejected, also in a shadow table. The rule looks at the row and not at the source, so it also covers a change of relay, and the time before a table's move to its publication.
+
+| Option | Verdict |
+|---|---|
+| Refuse the table on such a source | A table that is rarely written, as most geographic ones are, would never be readable. |
+| Read the row from the primary by its key | It can be uncommitted or replaced, so a busy table would still be copied. |
+| Keep confirming in a third session | That is the wrong answer. |
+| Copy | Chosen. It is the fallback of a row with an abbreviation, and its retries back off to 30 s. |
+
+**Cost.** On those sources a busy table with such a column is unreadable, and its reason names the remedies. `'UTC'` needs no zone file, and is exempt.
+
+**Test.** `TestUnsentValueOfATimeZoneCausesACopy` checks which writes copy. It changes no zone file, because the tests share their installation of PostgreSQL.
