@@ -229,6 +229,16 @@ func TestEveryScenarioIsValid(t *testing.T) {
 	}
 }
 
+func TestOrdersAreReplicated(t *testing.T) {
+	t.Parallel()
+	options := newSmallOptions(t, "orders")
+	options.Peers = nil
+	result := runScenario(t, options, Observer{})
+	if requireVerified(t, result, 1); result.VerifiedTableCount != 11 {
+		t.Errorf("%d tables were compared, expected 11", result.VerifiedTableCount)
+	}
+}
+
 func TestProductionSchemaWithPostGISStaysOnTheWALDecoder(t *testing.T) {
 	t.Parallel()
 	pgtest.Start(t, nil).RequireExtensions(t, "postgis", "vector")

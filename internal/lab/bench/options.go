@@ -154,6 +154,9 @@ var Scenarios = []Scenario{
 	{"production-schema", "a geography under GiST, a vector, an append-only log and a keyless join table", func(o *Options) {
 		o.Dataset.ProductionSchema, o.Peers = true, []string{SystemStandbyFeedback}
 	}, (*run).measureLoad},
+	{"orders", "3,000 orders/s of 15 wide rows with jsonb and 17 indexes, and a 2M-row rebill, on 1 replica beside a standby", func(o *Options) {
+		o.ReplicaCount, o.Peers, o.BookingRate, o.Dataset.ShipmentCount, o.Dataset.Orders = 1, []string{SystemStandbyFeedback}, 3000, 2_000_000, true
+	}, (*run).measureLoad},
 	{"many-tables", "the bookings spread over 200 tables", func(o *Options) { o.Dataset.PartitionCount = 100 }, (*run).measureLoad},
 	{"kill-replica", "SIGKILL of a replica late in the rebill", func(o *Options) { o.Kill = KillReplica }, (*run).measureLoad},
 	{"kill-relay", "SIGKILL of the active one of 2 relays late in the rebill", func(o *Options) { o.Kill, o.RelayCount = KillRelay, 2 }, (*run).measureLoad},

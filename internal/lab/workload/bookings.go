@@ -70,15 +70,18 @@ type Bookings struct {
 // The bookings of contended customers have their own connection. They wait for a rebill's row
 // locks, as they would in an application, but do not block the others in a pipeline.
 func (w *Workload) RunBookings(ctx context.Context, dsn string, bookings Bookings) error {
-	writerCount := min(max(int(math.Ceil(bookings.Rate/ratePerWriter)), 2), maxWriterCount-1)
+	statement, writerRate := bookingSQL, float64(ratePerWriter)
+	if w.Orders {
+		statement, writerRate = w.formatOrderSQL(), orderRatePerWriter
+	} else if w.ProductionSchema {
+		statement = productionBookingSQL
+	}
+	writerCount := min(max(int(math.Ceil(bookings.Rate/writerRate)), 2), maxWriterCount-1)
 	group, ctx := errgroup.WithContext(ctx)
 	unassignedCount := bookings.Count
 	for index := range writerCount + 1 {
 		share := (1 - w.contendedShare) / float64(writerCount)
-		writer := bookingWriter{index: index, drawCustomer: w.drawCustomer, document: make([]byte, w.DocumentBytes), committed: bookings.Committed}
-		if writer.statement = bookingSQL; w.ProductionSchema {
-			writer.statement = productionBookingSQL
-		}
+		writer := bookingWriter{statement: statement, index: index, drawCustomer: w.drawCustomer, document: make([]byte, w.DocumentBytes), committed: bookings.Committed}
 		if index == 0 {
 			share, writer.drawCustomer = w.contendedShare, w.drawContendedCustomer
 		}

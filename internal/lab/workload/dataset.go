@@ -39,6 +39,8 @@ type Dataset struct {
 	DocumentBytes int `json:"document_bytes"`
 	// ProductionSchema adds productionSchemaSQL, which needs PostGIS and pgvector.
 	ProductionSchema bool `json:"production_schema,omitempty"`
+	// Orders adds orderSchemaSQL, to which each booking then writes 15 wide rows.
+	Orders bool `json:"orders,omitempty"`
 }
 
 // Validate returns an error that names the first invalid field.
@@ -147,6 +149,9 @@ func (d Dataset) getTableSQL() string {
 	if d.ProductionSchema {
 		sql.WriteString(productionSchemaSQL)
 	}
+	if d.Orders {
+		sql.WriteString(orderSchemaSQL)
+	}
 	return sql.String()
 }
 
@@ -192,6 +197,11 @@ func (d Dataset) Create(ctx context.Context, dsn string, seed uint64, isReplicat
 			INSERT INTO freight.customer (id, name, document) SELECT n, 'Customer ' || n, %s FROM generate_series(0, %d) n`,
 			RegionCount-1, d.getDocumentSQL(), d.CustomerCount-1))
 	})
+	if d.Orders {
+		group.Go(func() error {
+			return errors.Join(Exec(groupCtx, dsn, fillProductsSQL, d.CustomerCount), Exec(groupCtx, dsn, "VACUUM (FREEZE, ANALYZE) freight.product"))
+		})
+	}
 	for region := range RegionCount {
 		first, end := d.getRegionRange(region)
 		group.Go(func() error {
