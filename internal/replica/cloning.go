@@ -71,7 +71,7 @@ func (s *supervisor) cloneStore(ctx context.Context) (isCloned bool, _ error) {
 		}
 		transferTime := time.Since(startTime)
 		receiver.SetPhase("replaying the clone's WAL")
-		result, err := s.startClone(ctx, receiver.GetFilesPath(), source)
+		result, err := s.startClone(ctx, receiver, source)
 		if _, isUnusable := errors.AsType[unusableCloneError](err); isUnusable {
 			if rejectionCount++; rejectionCount == maxRejectedClones {
 				return false, s.abandonClone(receiver, fmt.Errorf("%w: peer %s: %w", clone.ErrUnavailable, receiver.GetPeer(), err))
@@ -178,14 +178,16 @@ func (n *node) probeLibraries(ctx context.Context, source clone.Profile) error {
 	})
 }
 
-// startClone makes the complete clone at filesPath the store, unless an earlier attempt has, and recovers it as after a crash.
-func (s *supervisor) startClone(ctx context.Context, filesPath string, source clone.Profile) (result seed.Result, err error) {
-	if err := s.placeClone(ctx, filesPath); err != nil {
+// startClone makes the receiver's complete clone the store, unless an earlier attempt has, and recovers it as after a crash.
+func (s *supervisor) startClone(ctx context.Context, receiver *clone.Receiver, source clone.Profile) (result seed.Result, err error) {
+	if err := s.placeClone(ctx, receiver.GetFilesPath()); err != nil {
 		return result, s.classifyCloneError(ctx, err)
 	}
-	if err := s.server.OverrideSettings(nil); err != nil {
+	// checkZeroPages reads the files of indexes.
+	if err := s.server.OverrideSettings(map[string]string{"autovacuum": "off"}); err != nil {
 		return result, err
 	}
+	defer func() { err = errors.Join(err, s.server.OverrideSettings(nil)) }()
 	if err = s.startServer(ctx, s.server); s.isStartRejected(ctx, err) {
 		if err := s.probeEmptyStore(ctx); err != nil {
 			return result, err
@@ -207,7 +209,11 @@ func (s *supervisor) startClone(ctx context.Context, filesPath string, source cl
 			}
 			decision, err := store.ReadProgress(ctx, conn)
 			result.History, result.Position = decision.History, decision.Position
-			return errors.Join(err, source.CheckLibraries(libraries))
+			if err = errors.Join(err, source.CheckLibraries(libraries)); err != nil {
+				return err
+			}
+			receiver.SetPhase("checking the clone's empty pages")
+			return s.checkZeroPages(ctx, conn, receiver.GetZeroPages())
 		})
 	}
 	if err != nil && s.isStoreRunning() {

@@ -56,7 +56,7 @@ func (n *node) getDivergencePath() string { return filepath.Join(n.directory, "d
 
 // recordDivergence makes mustSeedFromPrimary hold in a later process too, if cause, the reason for a seed, proves a wrong row.
 func (n *node) recordDivergence(cause error) {
-	if !provesWrongRow(cause) {
+	if !provesWrongRow(cause) && !errors.Is(cause, errSuspectClone) {
 		return
 	}
 	if err := datadir.WriteFile(n.getDivergencePath(), nil); err != nil {

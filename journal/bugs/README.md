@@ -463,6 +463,7 @@
 - [Why a damaged disk can give wrong answers until it is detected](store/undetected-disk-damage.md)
 - [A store that hung asleep or refused connections was never restarted](store/unresponsive-store.md)
 - [The watchdog took the end of a store for a hang](store/watchdog-during-kill.md)
+- [A clone inherited a zeroed page](store/zeroed-page-in-clone.md)
 
 ## Testing
 

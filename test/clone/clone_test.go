@@ -50,11 +50,7 @@ func startCluster(t *testing.T, options clustertest.Options, configurePeer func(
 		}
 	}
 	c.Cluster = clustertest.Start(t, options)
-	pgtest.WaitUntil(t, "the relay names the peer", func() bool {
-		return slices.ContainsFunc(c.GetRelayStatus(t, 0).Subscribers, func(subscriber admin.SubscriberStatus) bool {
-			return subscriber.GatewayAddress != "" && subscriber.DurableLSN != 0
-		})
-	})
+	c.waitUntilPeerIsListed()
 	writer := c.ConnectPrimary(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
@@ -70,6 +66,14 @@ func startCluster(t *testing.T, options clustertest.Options, configurePeer func(
 	c.stopWrites = func() { cancel(); testsupport.RequireNoError(t, <-result) }
 	t.Cleanup(c.stopWrites)
 	return c
+}
+
+func (c *testCluster) waitUntilPeerIsListed() {
+	pgtest.WaitUntil(c.t, "the relay names the peer", func() bool {
+		return slices.ContainsFunc(c.GetRelayStatus(c.t, 0).Subscribers, func(subscriber admin.SubscriberStatus) bool {
+			return subscriber.GatewayAddress != "" && subscriber.DurableLSN != 0
+		})
+	})
 }
 
 func withArguments(arguments ...string) func(*cluster.NodeConfig) {

@@ -67,6 +67,8 @@ func TestSeedAfterWrongRowsReadsThePrimary(t *testing.T) {
 	c.AwaitReady(t)
 	c.requireClone(node)
 
+	c.checkCloneOfZeroedPage(node)
+
 	withArguments("--seed-method", "primary")(&node.NodeConfig)
 	c.restartEmpty(node)
 	expectPrimaryRows()

@@ -25,6 +25,7 @@ const (
 	CauseExtensionScript   Cause = "extension_script"
 	CauseResync            Cause = "resync"
 	CauseRenumberedTypes   Cause = "renumbered_types"
+	CauseZeroPages         Cause = "zero_pages"
 	// CauseLaterSnapshot needs no copy: seed.JoinTables ends or replaces it.
 	CauseLaterSnapshot Cause = "later_snapshot"
 )
@@ -106,6 +107,7 @@ var causes = map[Cause]causeTraits{
 	CauseExtensionScript:   {text: "an extension's script wrote it"},
 	CauseRenumberedTypes:   {text: "its values contained the OIDs that an earlier release gave their types"},
 	CauseLaterSnapshot:     {text: "the seed has copied it from a later snapshot", completion: byCopyOnly},
+	CauseZeroPages:         {text: "its clone had a page of zeros, and no index proved that page to be unused", needsPrimary: true},
 	CauseResync:            {text: "an operator ran slipstream resync", needsPrimary: true},
 
 	CauseLargeTransaction: {text: "it is catching up with the large transaction at %s", completion: byCopyOnly, isCatchUp: true},

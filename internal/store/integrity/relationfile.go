@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"slipstream/internal/rangeset"
@@ -99,17 +100,25 @@ type pageHeader [pageHeaderBytes]byte
 // isNew reports whether pd_upper is zero, as in a page that was never initialized.
 func (h *pageHeader) isNew() bool { return binary.NativeEndian.Uint16(h[14:]) == 0 }
 
+func (h *pageHeader) getLinePointerEnd() int { return int(binary.NativeEndian.Uint16(h[12:])) }
+
 // isUsed reports whether the page has an LSN or a line pointer. Recovery would not restore one that was only initialized.
 func (h *pageHeader) isUsed() bool {
-	return !h.isNew() && (binary.NativeEndian.Uint64(h[:]) != 0 || binary.NativeEndian.Uint16(h[12:]) > pageHeaderBytes)
+	return !h.isNew() && (binary.NativeEndian.Uint64(h[:]) != 0 || h.getLinePointerEnd() > pageHeaderBytes)
 }
 
-// readPageHeaders calls visit for each of the pages, in order. It skips those that do not exist.
-func readPageHeaders(firstPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
+// readPageCount is the size of one read.
+const readPageCount = 1 << 20 / pageBytes
+
+// pageReader reads relations' pages. The zero value is ready.
+type pageReader struct{ buffer []byte }
+
+// readPages calls visit for each of the pages, in order. It skips those that do not exist.
+func (r *pageReader) readPages(firstPath string, pages pageRange, visit func(pageIndex int64, page *[pageBytes]byte)) error {
 	for pages.Len() > 0 {
 		segmentIndex := pages.Start / segmentPages
 		end := min(pages.End, (segmentIndex+1)*segmentPages)
-		err := readSegmentHeaders(getSegmentPath(firstPath, segmentIndex), rangeset.NewRange(pages.Start, end), visit)
+		err := r.readSegment(getSegmentPath(firstPath, segmentIndex), rangeset.NewRange(pages.Start, end), visit)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -118,18 +127,24 @@ func readPageHeaders(firstPath string, pages pageRange, visit func(pageIndex int
 	return nil
 }
 
-func readSegmentHeaders(segmentPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
+func (r *pageReader) readSegment(segmentPath string, pages pageRange, visit func(pageIndex int64, page *[pageBytes]byte)) error {
 	file, err := os.Open(segmentPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var header pageHeader
-	for pageIndex := pages.Start; pageIndex < pages.End; pageIndex++ {
-		if _, err := file.ReadAt(header[:], pageIndex%segmentPages*pageBytes); err != nil {
-			return err
+	for err == nil && pages.Len() > 0 {
+		size := int(min(pages.Len(), readPageCount)) * pageBytes
+		r.buffer = slices.Grow(r.buffer[:0], size)[:size]
+		size, err = file.ReadAt(r.buffer, pages.Start%segmentPages*pageBytes)
+		for offset := 0; offset+pageBytes <= size; offset, pages.Start = offset+pageBytes, pages.Start+1 {
+			visit(pages.Start, (*[pageBytes]byte)(r.buffer[offset:]))
 		}
-		visit(pageIndex, &header)
 	}
-	return nil
+	return err
+}
+
+// readPageHeaders is readPages for the headers.
+func readPageHeaders(firstPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
+	return new(pageReader).readPages(firstPath, pages, func(pageIndex int64, page *[pageBytes]byte) { visit(pageIndex, (*pageHeader)(page[:])) })
 }

@@ -17,7 +17,7 @@ import (
 	"slipstream/internal/storefiles/image"
 )
 
-const progressVersion = 1
+const progressVersion = 2
 
 // parseTrackedPath reports whether path is that of a main fork's segment, whose every change the WAL names.
 func parseTrackedPath(path string) (_ backup.Segment, isTracked bool) {
@@ -63,6 +63,8 @@ type progress struct {
 	Cursor   cursor
 	// Pages has the pages that need not be fetched again, by the path of their file.
 	Pages map[string]pageSet
+	// ZeroPages includes every page that is zero and has been in Pages.
+	ZeroPages RelationPages
 	// Result is set once the files are complete.
 	Result *Profile
 

@@ -17,7 +17,6 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/notify"
-	"slipstream/internal/rangeset"
 	"slipstream/internal/source/wal/xlog"
 	"slipstream/internal/storefiles/backup"
 	"slipstream/internal/storefiles/image"
@@ -49,9 +48,8 @@ type session struct {
 	// paceMutex is held by the stream that waits while the source lags.
 	paceMutex sync.Mutex
 
-	mutex sync.Mutex
-	// zeroPages has the pages that were sent as zeros and have not been checked, by RelationPath.
-	zeroPages map[string]rangeset.Set[int64]
+	// zeroPages were sent and have not been checked.
+	zeroPages zeroPageList
 }
 
 // serveControl answers next and the further requests on a controlling connection, until the first error.
@@ -243,11 +241,7 @@ func (s *session) confirm() error {
 }
 
 func (s *session) checkZeroPages() error {
-	s.mutex.Lock()
-	zeroPages := s.zeroPages
-	s.zeroPages = nil
-	s.mutex.Unlock()
-	for path, pages := range zeroPages {
+	for path, pages := range s.zeroPages.take() {
 		if err := s.Guard.CheckZeroPages(s.ctx, s.conn, path, pages); err != nil {
 			return err
 		}
@@ -304,25 +298,8 @@ func (s *session) readBlock(root *os.Root, extents []image.Extent, content []byt
 		}
 		presentBytes := image.SumSizes(present)
 		clear(content[presentBytes:part.Size])
-		if segment, isTracked := parseTrackedPath(part.Path); isTracked {
-			s.noteZeroPages(segment.RelationPath, segment.FirstPage+part.Offset/backup.PageBytes, content[:presentBytes])
-		}
+		s.zeroPages.addExtents(present, content)
 		content = content[part.Size:]
 	}
 	return removedPaths, nil
-}
-
-func (s *session) noteZeroPages(relationPath string, pageNumber int64, content []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ; len(content) >= backup.PageBytes; pageNumber, content = pageNumber+1, content[backup.PageBytes:] {
-		if backup.IsPageNew((*[backup.PageBytes]byte)(content)) {
-			if s.zeroPages == nil {
-				s.zeroPages = map[string]rangeset.Set[int64]{}
-			}
-			pages := s.zeroPages[relationPath]
-			pages.Add(rangeset.NewRange(pageNumber, pageNumber+1))
-			s.zeroPages[relationPath] = pages
-		}
-	}
 }

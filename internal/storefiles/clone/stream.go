@@ -34,6 +34,7 @@ func (t *transfer) runStream(ctx context.Context, blocks <-chan []image.Extent) 
 		if err := t.fetchBlock(ctx, stream, extents, content); err != nil {
 			return err
 		}
+		t.zeroPages.addExtents(extents, content)
 		t.fetchedMutex.Lock()
 		t.fetched = append(t.fetched, extents...)
 		t.fetchedMutex.Unlock()

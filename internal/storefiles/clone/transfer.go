@@ -44,6 +44,8 @@ type transfer struct {
 	fetchedMutex sync.Mutex
 	// fetched has the extents that have been written since the progress was saved.
 	fetched []image.Extent
+	// zeroPages receives those of an extent before fetched does.
+	zeroPages zeroPageList
 }
 
 // run returns nil when progress.Result is set.
@@ -188,6 +190,7 @@ func (t *transfer) followChanges(end change.Position) error {
 // saveFetched follows the source's changes, and makes the blocks that have been fetched so far durable progress.
 func (t *transfer) saveFetched() error {
 	fetched := t.takeFetched()
+	t.progress.addZeroPages(t.zeroPages.take())
 	if err := t.followChanges(0); err != nil {
 		return err
 	}
