@@ -113,6 +113,8 @@ func (b *Batch) ListPartitions(count int, catalog rowset.Catalog) []rowset.Parti
 
 // Limits decide how a batch is divided. The measurements are in journal/decisions/apply/batch-lanes.md and journal/decisions/apply/lag-floor.md.
 type Limits struct {
+	// MinDividedWeight is the weight from which a batch has several sessions. One needs the least CPU time, and a batch grows only if that falls behind.
+	MinDividedWeight rowset.Weight
 	// SliceWeight is the weight, other than of early inserts, for which a batch gets another slice or partition.
 	// InsertSessionWeight is that for which it gets another session for early inserts.
 	SliceWeight, InsertSessionWeight rowset.Weight
@@ -128,7 +130,7 @@ type Limits struct {
 // NewLimits returns the limits for a machine.
 func NewLimits(processorCount int) Limits {
 	return Limits{
-		SliceWeight: 500, MaxSlices: min(processorCount, MaxSlices),
+		MinDividedWeight: 2000, SliceWeight: 500, MaxSlices: min(processorCount, MaxSlices),
 		InsertSessionWeight: 100, MaxInsertSessions: min(processorCount/2, maxInsertSessions), MinSharedInsertWeight: 2000,
 		MinPartitionedWeight: 40_000, MaxPartitions: min(max(processorCount, 2), MaxSessions),
 	}
@@ -160,6 +162,9 @@ func (l Limits) PlanBatch(divided *Batch, twoPhaseDuration time.Duration, scaleF
 	minWeight := l.MinPartitionedWeight * rowset.Weight(1+twoPhaseDuration/partitionSaving)
 	if summary := &divided.Summary; !summary.NeedsWhole && max(weight, largestCommitFactor*divided.largestWeight) >= minWeight {
 		return Plan{PartitionCount: min(2+countSessions(max(weight, divided.largestWeight), l.SliceWeight), l.MaxPartitions, summary.ChangeCount)}
+	}
+	if weight < l.MinDividedWeight*rowset.Weight(1+scaleFactor)/2 {
+		return Plan{PartitionCount: 1}
 	}
 	if plan.InsertSessionCount = min(countSessions(insertWeight, l.InsertSessionWeight), l.MaxInsertSessions); plan.InsertSessionCount > 0 {
 		weight -= insertWeight
