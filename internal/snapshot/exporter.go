@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/notify"
 )
@@ -93,33 +94,61 @@ type exporterPool struct {
 	idle       []*pgconn.PgConn
 }
 
-// exportSnapshot tries a second time on a new connection, because one backend can fail by itself. If ctx ends,
-// the export finishes in the background: interrupting it would close the connection that holds the newest snapshot.
-func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, error) {
-	var exported *exportedSnapshot
-	var err error
-	done := make(chan struct{})
-	p.background.Go(func() {
-		defer close(done)
-		if exported, err = p.tryExport(context.WithoutCancel(ctx), false); err != nil && ctx.Err() == nil {
-			p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
-			exported, err = p.tryExport(ctx, true)
-		}
-	})
-	select {
-	case <-done:
-		return exported, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+// export is one attempt to export a snapshot.
+type export struct {
+	exporter   *exporter
+	generation uint64
+	// isSent is set while the exporter's connection has unread responses.
+	isSent    bool
+	result    *exportedSnapshot
+	serverErr error
 }
 
-func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (*exportedSnapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
+// exportSnapshot tries a second time on a new connection, because one backend can fail by itself.
+func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, error) {
+	exported, err := p.tryExport(ctx, false)
+	if err != nil && ctx.Err() == nil {
+		p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
+		exported, err = p.tryExport(ctx, true)
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return exported, err
+}
 
+// tryExport finishes in the background if ctx ends, because the connection may hold the newest snapshot and so must stay open.
+func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (*exportedSnapshot, error) {
+	attempt, deadline := p.beginExport(needsNewConnection), time.Now().Add(storeTimeout)
+	var err error
+	if attempt.exporter.conn == nil {
+		connectCtx, cancel := context.WithDeadline(ctx, deadline)
+		attempt.exporter.conn, err = p.openConnection(connectCtx)
+		cancel()
+	}
+	if err == nil {
+		err = attempt.sendRequest(deadline)
+	}
+	if err == nil {
+		err = attempt.readResponses(ctx)
+	}
+	if attempt.isSent && ctx.Err() != nil {
+		p.background.Go(func() {
+			_ = attempt.exporter.conn.Conn().SetDeadline(deadline) // If the socket is closed, the read fails too.
+			_ = p.endExport(attempt, attempt.readResponses(context.Background()))
+		})
+		return nil, ctx.Err()
+	}
+	if err = p.endExport(attempt, err); err != nil {
+		return nil, err
+	}
+	return attempt.result, nil
+}
+
+func (p *exporterPool) beginExport(needsNewConnection bool) *export {
 	p.mutex.Lock()
-	generation, selected := p.generation, p.newest
+	defer p.mutex.Unlock()
+	selected := p.newest
 	// Without an idle connection the newest exporter continues, so that apply does not wait for a connect.
 	if selected == nil || selected.isExporting || needsNewConnection || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
 		selected = &exporter{startedAt: time.Now()}
@@ -129,14 +158,16 @@ func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (
 		p.open = append(p.open, selected)
 	}
 	selected.isExporting = true
-	p.mutex.Unlock()
+	return &export{exporter: selected, generation: p.generation}
+}
 
-	exported, err := p.runExport(ctx, selected)
-
+// endExport takes the error of the attempt, and closes its exporter if it returns one.
+func (p *exporterPool) endExport(attempt *export, err error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	selected := attempt.exporter
 	selected.isExporting = false
-	if err == nil && generation != p.generation {
+	if err == nil && attempt.generation != p.generation {
 		err = errors.New("the exporters were closed during the export")
 	}
 	if err != nil {
@@ -145,28 +176,45 @@ func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (
 			p.newest = nil
 		}
 		p.closeConnection(selected.conn)
-		return nil, err
 	}
-	return exported, nil
+	return err
 }
 
-func (p *exporterPool) runExport(ctx context.Context, selected *exporter) (exported *exportedSnapshot, err error) {
-	if selected.conn == nil {
-		if selected.conn, err = p.openConnection(ctx); err != nil {
-			return nil, err
+// sendRequest leaves the deadline on the socket, so every later use has to replace it. Unlike a new timer, that wakes no thread.
+func (e *export) sendRequest(deadline time.Time) error {
+	conn := e.exporter.conn
+	statements, frontend := []string{beginStatement, exportStatement}, conn.Frontend()
+	if conn.TxStatus() != 'I' {
+		statements = statements[1:]
+	}
+	for _, name := range statements {
+		frontend.SendBind(&pgproto3.Bind{PreparedStatement: name})
+		frontend.SendExecute(&pgproto3.Execute{})
+	}
+	frontend.SendSync(&pgproto3.Sync{})
+	err := cmp.Or(conn.Conn().SetDeadline(deadline), frontend.Flush())
+	e.isSent = err == nil
+	return err
+}
+
+// readResponses can be called again after ctx has interrupted it.
+func (e *export) readResponses(ctx context.Context) error {
+	for {
+		message, err := e.exporter.conn.ReceiveMessage(ctx)
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *pgproto3.DataRow:
+			row := message.Values
+			e.result = &exportedSnapshot{id: string(row[0]), visibility: string(row[1]), catalogVersion: string(row[2]), exporter: e.exporter}
+		case *pgproto3.ErrorResponse:
+			e.serverErr = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			e.isSent = false
+			return e.serverErr
 		}
 	}
-	var batch pgconn.Batch
-	if selected.conn.TxStatus() == 'I' {
-		batch.ExecPrepared(beginStatement, nil, nil, nil)
-	}
-	batch.ExecPrepared(exportStatement, nil, nil, nil)
-	results, err := selected.conn.ExecBatch(ctx, &batch).ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	row := results[len(results)-1].Rows[0]
-	return &exportedSnapshot{id: string(row[0]), visibility: string(row[1]), catalogVersion: string(row[2]), exporter: selected}, nil
 }
 
 // markNewest retires every other exporter. No new lease may refer to their snapshots.
@@ -206,7 +254,7 @@ func (p *exporterPool) recycleConnections(ctx context.Context) {
 
 	for _, conn := range ended {
 		p.addIdleConnection(ctx, generation, func(ctx context.Context) (*pgconn.PgConn, error) {
-			return conn, conn.Exec(ctx, endSQL).Close()
+			return conn, cmp.Or(conn.Conn().SetDeadline(time.Now().Add(storeTimeout)), conn.Exec(ctx, endSQL).Close())
 		})
 	}
 	if needsConnection {
