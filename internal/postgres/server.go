@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/serverlog"
+	"slipstream/internal/rawsocket"
 )
 
 // ChildDirectory is Config.Directory as the programs started by Server.NewCommand see it.
@@ -223,14 +224,23 @@ func ParseTrustedDSN(dsn string) (*pgx.ConnConfig, error) {
 }
 
 // Connect opens a superuser connection with the given session parameters.
-func (s *Server) Connect(ctx context.Context, database string, parameters map[string]string) (*pgx.Conn, error) {
+func (s *Server) Connect(ctx context.Context, database string, parameters map[string]string, options ...ConnectOption) (*pgx.Conn, error) {
 	config, err := ParseTrustedDSN(s.DSN(database))
 	if err != nil {
 		return nil, err
 	}
 	config.RuntimeParams = parameters // Also discards PGOPTIONS, which is meant for the primary.
+	for _, applyOption := range options {
+		applyOption(config)
+	}
 	return pgx.ConnectConfig(ctx, config)
 }
+
+// ConnectOption changes the configuration of one connection.
+type ConnectOption func(*pgx.ConnConfig)
+
+// UseRawSocket is the ConnectOption for a connection with many round trips a second: see package rawsocket.
+func UseRawSocket(config *pgx.ConnConfig) { config.DialFunc = rawsocket.WrapDial(config.DialFunc) }
 
 // NewCommand prepares one of the installation's programs to run as the server's account, with
 // the server's directory at ChildDirectory.

@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
+	"slipstream/internal/rawsocket"
 	"slipstream/internal/relay/wire"
 )
 
@@ -103,7 +104,7 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 	}
 	hello.Token, hello.Name, hello.GatewayAddress, hello.AdminURL = token, c.Name, c.GatewayAddress, c.AdminURL
 	hello.LogVersion, hello.IsRelay = changelog.FormatVersion, c.IsRelay
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := rawsocket.WrapDial((&net.Dialer{Timeout: dialTimeout}).DialContext)(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", address, err)
 	}

@@ -307,7 +307,11 @@ func (n *node) useDatabase(ctx context.Context, database string, use func(*pgx.C
 }
 
 func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
-	conn, err := n.connectDatabase(ctx)
+	address, err := n.getStoreAddress()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := store.ConnectSuperuser(ctx, n.server, address.Database, nil, postgres.UseRawSocket)
 	if err != nil {
 		return nil, err
 	}

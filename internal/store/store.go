@@ -142,7 +142,7 @@ func (s *Store) listSparedPrefixes() []string {
 func (s *Store) isAuxiliary() bool { return s.config.AuxiliaryTables != nil }
 
 // ConnectSuperuser opens a connection that no role or database setting of the primary affects.
-func ConnectSuperuser(ctx context.Context, server *postgres.Server, database string, parameters map[string]string) (*pgx.Conn, error) {
+func ConnectSuperuser(ctx context.Context, server *postgres.Server, database string, parameters map[string]string, options ...postgres.ConnectOption) (*pgx.Conn, error) {
 	merged := map[string]string{
 		"search_path": "pg_catalog", "session_replication_role": "replica", "row_security": "off", "role": "none",
 		"default_transaction_read_only": "off", "default_transaction_isolation": "read committed",
@@ -155,7 +155,7 @@ func ConnectSuperuser(ctx context.Context, server *postgres.Server, database str
 		merged["transaction_timeout"] = "0"
 	}
 	maps.Copy(merged, parameters)
-	conn, err := server.Connect(ctx, database, merged)
+	conn, err := server.Connect(ctx, database, merged, options...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the store: %w", err)
 	}
@@ -190,7 +190,7 @@ func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
 func (s *Store) openSession(ctx context.Context, addedParameters map[string]string) (*session, error) {
 	parameters := maps.Clone(rowPlannerSettings)
 	maps.Copy(parameters, addedParameters)
-	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, parameters)
+	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, parameters, postgres.UseRawSocket)
 	if err != nil {
 		return nil, err
 	}
