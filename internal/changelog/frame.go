@@ -71,16 +71,23 @@ func (f Frame) RawSize() int { return int(binary.BigEndian.Uint32(f[28:])) }
 
 // The constructors fail only on invalid options.
 var (
-	getCompressor   = sync.OnceValue(func() *zstd.Encoder { return newCompressor(4) })
-	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes),
-			zstd.WithDecoderConcurrency(scheduling.GetCount()))
+	getCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(4) })
+	// decompressors has one decoder for each concurrent call. A shared zstd.Decoder would use its states in turn, each with cold caches.
+	decompressors = sync.Pool{New: func() any {
+		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes), zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			panic(err)
 		}
 		return decoder
-	})
+	}}
 )
+
+// appendDecompressed does not exceed the capacity of output.
+func appendDecompressed(output, input []byte) ([]byte, error) {
+	decoder := decompressors.Get().(*zstd.Decoder)
+	defer decompressors.Put(decoder)
+	return decoder.DecodeAll(input, output)
+}
 
 func newCompressor(maxConcurrency int) *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),

@@ -60,7 +60,7 @@ func readPieceEntry(entry []byte) (first, second int) {
 func decompressPayload(payload []byte, rawSize int) ([]byte, error) {
 	if len(payload) < pieceEntryBytes || binary.LittleEndian.Uint32(payload) != pieceIndexMagic {
 		// The decompressor's fast path needs 16 spare bytes.
-		return getDecompressor().DecodeAll(payload, make([]byte, 0, rawSize+16))
+		return appendDecompressed(make([]byte, 0, rawSize+16), payload)
 	}
 	_, indexSize := readPieceEntry(payload)
 	if payload = payload[pieceEntryBytes:]; indexSize > len(payload) || indexSize%pieceEntryBytes != 0 {
@@ -76,7 +76,7 @@ func decompressPayload(payload []byte, rawSize int) ([]byte, error) {
 		input, output := unread[:storedSize], unwritten[:size:size]
 		unread, unwritten = unread[storedSize:], unwritten[size:]
 		group.Go(func() error {
-			decoded, err := getDecompressor().DecodeAll(input, output[:0])
+			decoded, err := appendDecompressed(output[:0], input)
 			if copy(output, decoded); err == nil && len(decoded) != size {
 				return errPieceSizes
 			}

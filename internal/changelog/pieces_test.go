@@ -14,7 +14,7 @@ func TestPiecesAreAlsoOneZstdStream(t *testing.T) {
 	if actual, err := decompressPayload(payload, len(expected)); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("in parallel: %d of %d bytes, error %v", len(actual), len(expected), err)
 	}
-	if actual, err := getDecompressor().DecodeAll(payload, make([]byte, 0, len(expected)+16)); err != nil || !bytes.Equal(actual, expected) {
+	if actual, err := appendDecompressed(make([]byte, 0, len(expected)+16), payload); err != nil || !bytes.Equal(actual, expected) {
 		t.Errorf("in sequence: %d of %d bytes, error %v", len(actual), len(expected), err)
 	}
 }

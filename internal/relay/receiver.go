@@ -21,6 +21,8 @@ const (
 	// flow control the client always reads its socket, so states pass a subscriber that is not calling Next.
 	WindowBytes     = 4 << 20
 	monitorInterval = 50 * time.Millisecond
+	// maxInlineFrameBytes takes the reader of the socket under a millisecond to decode.
+	maxInlineFrameBytes = 512 << 10
 )
 
 // receiver runs one connection of a Subscription.
@@ -33,6 +35,11 @@ type receiver struct {
 	framesSignal notify.Signal
 	mutex        sync.Mutex
 	frames       []changelog.Frame // received and not decoded
+	// deferredCount counts the frames that were added to frames and are not yet in the subscription's queue.
+	// decodeFrames owns the further fields while it is positive, and readUpdates otherwise.
+	deferredCount atomic.Int64
+	records       []change.Record
+	reportedBytes uint64
 }
 
 // run returns the address to try next, and why the connection ended.
@@ -82,18 +89,34 @@ func (r *receiver) readUpdates() error {
 			return fmt.Errorf("%w: a frame follows %d bytes, but the credit is %d", wire.ErrProtocol, receivedBytes, credit)
 		}
 		receivedBytes += uint64(len(frame))
-		r.mutex.Lock()
-		r.frames = append(r.frames, frame)
-		r.mutex.Unlock()
-		r.framesSignal.Broadcast()
+		if err := r.acceptFrame(frame); err != nil {
+			return err
+		}
 	}
+}
+
+// acceptFrame leaves frame to decodeFrames only if it would delay the reading of the socket. That handoff costs more than a small frame.
+func (r *receiver) acceptFrame(frame changelog.Frame) error {
+	if r.deferredCount.Load() == 0 && frame.RawSize() <= maxInlineFrameBytes && r.subscription.hasRoom() {
+		return r.decodeFrame(frame)
+	}
+	r.deferredCount.Add(1)
+	r.mutex.Lock()
+	r.frames = append(r.frames, frame)
+	r.mutex.Unlock()
+	r.framesSignal.Broadcast()
+	return nil
+}
+
+func (s *Subscription) hasRoom() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedBytes < maxQueuedBytes
 }
 
 func (r *receiver) decodeFrames(ctx context.Context) error {
 	s := r.subscription
 	var frames []changelog.Frame
-	var records []change.Record
-	var reportedBytes uint64
 	for {
 		err := r.framesSignal.WaitUntil(ctx, &r.mutex, func() bool {
 			frames, r.frames = r.frames, nil
@@ -106,23 +129,31 @@ func (r *receiver) decodeFrames(ctx context.Context) error {
 			if err := s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool { return s.queuedBytes < maxQueuedBytes }); err != nil {
 				return err
 			}
-			if records, err = frame.DecodeRecords(records[:0]); err != nil {
+			if err := r.decodeFrame(frame); err != nil {
 				return err
 			}
-			if err := r.checkReset(records); err != nil {
-				return err
-			}
-			if err := s.enqueueRecords(frame, records); err != nil {
-				return err
-			}
-			clear(records)
 			frames[index] = nil
-			if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-reportedBytes >= WindowBytes/8 {
-				reportedBytes = decodedBytes
-				notify.Wake(s.reportWakeups)
-			}
+			r.deferredCount.Add(-1)
 		}
 	}
+}
+
+func (r *receiver) decodeFrame(frame changelog.Frame) (err error) {
+	if r.records, err = frame.DecodeRecords(r.records[:0]); err != nil {
+		return err
+	}
+	defer clear(r.records)
+	if err := r.checkReset(r.records); err != nil {
+		return err
+	}
+	if err := r.subscription.enqueueRecords(frame, r.records); err != nil {
+		return err
+	}
+	if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-r.reportedBytes >= WindowBytes/8 {
+		r.reportedBytes = decodedBytes
+		notify.Wake(r.subscription.reportWakeups)
+	}
+	return nil
 }
 
 // checkReset ends the connection at a timeline that the relay's reply lacked, unless the subscription has reached
