@@ -12,6 +12,8 @@ import (
 
 const (
 	monitorPeriod = 10 * time.Millisecond
+	// While it has nothing to do, the monitor runs once per notify.Tick instead, which counts as quietPeriods.
+	quietPeriods = int((notify.Tick + monitorPeriod - 1) / monitorPeriod)
 	// foreignBlockPeriods is how long a session of a reader or of maintenance may block committed work.
 	foreignBlockPeriods = 10
 )
@@ -49,15 +51,19 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 	var waitPeriods int
 	blockPeriods := &blockPeriodCounts{bySession: map[SessionID]int{}}
 	var deferredWait deferredLockWait
-	return notify.RepeatPeriodically(ctx, monitorPeriod, func() error {
+	var isQuiet bool
+	runPeriod := func() error {
 		e.mutex.Lock()
 		if e.leaderWait.sequence != observedSequence || e.leaderWait.description == "" {
 			observedSequence, waitPeriods, e.lockWaits = e.leaderWait.sequence, 0, nil
 			blockPeriods.total, blockPeriods.terminated = 0, 0
 			clear(blockPeriods.bySession)
+		} else if isQuiet {
+			waitPeriods += quietPeriods
 		} else {
 			waitPeriods++
 		}
+		isQuiet = waitPeriods == 0 && len(e.streams) == 0 && len(e.tasks) == 0 && e.deferredQueue == nil
 		e.terminatedBlocker = blockPeriods.terminated
 		// Without workers only a foreign session can block the leader, which is rare.
 		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= foreignBlockPeriods), e.shared.GetEpoch()
@@ -78,7 +84,22 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 			return fmt.Errorf("interrupt a worker: %w", err)
 		}
 		return nil
-	})
+	}
+	var schedule *notify.Schedule
+	for {
+		wasQuiet := isQuiet
+		if err := runPeriod(); err != nil {
+			return err
+		}
+		if isQuiet && !wasQuiet {
+			schedule = notify.NewSchedule(notify.Tick)
+		} else if !isQuiet && wasQuiet || schedule == nil {
+			schedule = notify.NewSchedule(monitorPeriod)
+		}
+		if !schedule.Wait(ctx) {
+			return ctx.Err()
+		}
+	}
 }
 
 // tickStreams requires the mutex.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	priorityInterval = 20 * time.Millisecond
+	priorityInterval = notify.Tick
 	// maxFullPriorityCPUTime is what a backend may use at full priority once its block is older than retentionTime.
 	maxFullPriorityCPUTime = 10 * time.Millisecond
 )

@@ -6,19 +6,55 @@ import (
 	"time"
 )
 
-// RepeatPeriodically calls run at once and then once per period, until it fails or ctx ends.
+// Tick is the unit of the periods that share their wakeups. A wakeup of an idle process costs more than most periodic tasks.
+const Tick = 25 * time.Millisecond
+
+// Schedule yields times that are one period apart. If period is a multiple of Tick, they are multiples of Tick on the machine's clock.
+type Schedule struct {
+	period   time.Duration
+	nextTime time.Time
+	timer    *time.Timer
+}
+
+// NewSchedule returns a Schedule whose first time is one period away, or less than a Tick more. It needs no release.
+func NewSchedule(period time.Duration) *Schedule {
+	s := &Schedule{period: period, nextTime: time.Now().Add(period)}
+	if offset := time.Duration(s.nextTime.UnixNano()) % Tick; period%Tick == 0 && offset > 0 {
+		s.nextTime = s.nextTime.Add(Tick - offset)
+	}
+	s.timer = time.NewTimer(time.Until(s.nextTime))
+	return s
+}
+
+// Due receives a value at the next time. The receiver then calls Advance.
+func (s *Schedule) Due() <-chan time.Time { return s.timer.C }
+
+// Advance selects the first time after the present, and so skips those that have been missed.
+func (s *Schedule) Advance() {
+	s.nextTime = s.nextTime.Add((1 + time.Since(s.nextTime)/s.period) * s.period)
+	s.timer.Reset(time.Until(s.nextTime))
+}
+
+// Wait returns at the next time or the end of ctx, and reports whether ctx is still active.
+func (s *Schedule) Wait(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-s.Due():
+		s.Advance()
+	}
+	return ctx.Err() == nil
+}
+
+// RepeatPeriodically calls run at once and then on a Schedule, until it fails or ctx ends.
 // It returns the error of run or of ctx.
 func RepeatPeriodically(ctx context.Context, period time.Duration, run func() error) error {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
+	schedule := NewSchedule(period)
+	defer schedule.timer.Stop()
 	for {
 		if err := run(); err != nil {
 			return err
-		}
-		select {
-		case <-ctx.Done():
+		} else if !schedule.Wait(ctx) {
 			return ctx.Err()
-		case <-ticker.C:
 		}
 	}
 }

@@ -223,15 +223,15 @@ func (r *receiver) sendReports(ctx context.Context) error {
 
 // sendReports sends a report at once, after each wakeup and at each PingInterval.
 func (c *connection) sendReports(ctx context.Context, wakeups <-chan struct{}, getReport func() wire.Report) error {
-	ticker := time.NewTicker(PingInterval)
-	defer ticker.Stop()
+	schedule := notify.NewSchedule(PingInterval)
 	for {
 		if err := c.WriteReport(getReport()); err != nil {
 			return err
 		}
 		select {
 		case <-wakeups:
-		case <-ticker.C:
+		case <-schedule.Due():
+			schedule.Advance()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -251,7 +251,7 @@ func (r *receiver) getSuspicion() error {
 }
 
 func (r *receiver) watchSilence(ctx context.Context) error {
-	for notify.Sleep(ctx, PingInterval) {
+	for schedule := notify.NewSchedule(PingInterval); schedule.Wait(ctx); {
 		suspicion := r.getSuspicion()
 		// After a pause of this process, the socket is read before the second check.
 		if r.conn.getSilence() > relaySilenceTimeout && notify.Sleep(ctx, switchDelay) && r.conn.getSilence() > relaySilenceTimeout {
@@ -266,7 +266,7 @@ func (r *receiver) watchSilence(ctx context.Context) error {
 // itself current in the meantime. It returns nil when ctx ends.
 func (r *receiver) waitForFresherRelay(ctx context.Context, address string) error {
 	s := r.subscription
-	for notify.Sleep(ctx, monitorInterval) {
+	for schedule := notify.NewSchedule(monitorInterval); schedule.Wait(ctx); {
 		if r.getSuspicion() == nil {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -100,20 +101,20 @@ func (p *Publisher) demandHeartbeat() {
 }
 
 func (p *Publisher) requestHeartbeats(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	schedule := notify.NewSchedule(heartbeatInterval)
+	p.config.RequestHeartbeat(uint64(Now()), false)
 	for {
 		startedAt := Now()
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-schedule.Due():
+			schedule.Advance()
 			p.config.RequestHeartbeat(uint64(Now()), false)
 		case <-p.heartbeatDemands:
 			p.config.RequestHeartbeat(uint64(Now()), true)
 			time.Sleep(minHeartbeatSpacing)
 		}
-		timer.Reset(heartbeatInterval)
 		p.heartbeatSilence.Add(int64(min(Now().Sub(startedAt), 2*heartbeatInterval)))
 	}
 }

@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"slipstream/internal/notify"
 )
 
 const (
@@ -108,13 +110,13 @@ func (l *Log) CopyUntil(stop <-chan struct{}, output io.Writer) {
 	l.mutex.Lock()
 	l.limit.latest, l.limit.lowest = 0, 0 // A new postmaster has none.
 	l.mutex.Unlock()
-	ticker := time.NewTicker(copyInterval)
-	defer ticker.Stop()
+	schedule := notify.NewSchedule(copyInterval)
 	for isStopped := false; !isStopped; {
 		select {
 		case <-stop:
 			isStopped = true
-		case <-ticker.C:
+		case <-schedule.Due():
+			schedule.Advance()
 		}
 		l.mutex.Lock()
 		_ = l.readRecords() // The subscribers get the error too.
