@@ -3,10 +3,12 @@ package replica
 import (
 	"context"
 	"math"
+	"os"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/notify"
@@ -37,20 +39,30 @@ func (m *cpuMonitor) run(ctx context.Context) error {
 	})
 }
 
-// cpuTimes holds seconds since boot. Both are zero if they are unknown.
+// cpuTimes holds clock ticks since boot. Both are zero if they are unknown.
 type cpuTimes struct{ idle, total float64 }
 
+// readCPUTimes parses /proc/stat itself, because package procfs takes 1 ms for 32 processors.
 func readCPUTimes() (times cpuTimes) {
+	const idleField, ioWaitField, stealField = 4, 5, 8
 	var allowed unix.CPUSet
-	files, err := procfs.NewDefaultFS()
+	content, err := os.ReadFile("/proc/stat")
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return times
 	}
-	statistics, _ := files.Stat() // After an error it lists no processor.
-	for number, cpu := range statistics.CPU {
-		if allowed.IsSet(int(number)) {
-			times.idle += cpu.Idle + cpu.Iowait
-			times.total += cpu.Idle + cpu.Iowait + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	for line := range strings.Lines(string(content)) {
+		if !strings.HasPrefix(line, "cpu") {
+			break
+		}
+		fields := strings.Fields(line)
+		if number, err := strconv.Atoi(strings.TrimPrefix(fields[0], "cpu")); err != nil || !allowed.IsSet(number) {
+			continue
+		}
+		for index := 1; index <= stealField && index < len(fields); index++ {
+			ticks, _ := strconv.ParseUint(fields[index], 10, 64)
+			if times.total += float64(ticks); index == idleField || index == ioWaitField {
+				times.idle += float64(ticks)
+			}
 		}
 	}
 	return times

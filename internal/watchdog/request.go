@@ -25,16 +25,17 @@ func GuardRequest(ctx context.Context, config Config, request Request, run func(
 	w := &watchdog{Config: config}
 	var idle idleCounter
 	watch := func(ctx context.Context) error {
-		return notify.RepeatPeriodically(ctx, period, func() error {
+		// Most requests end within the first period, and are never observed.
+		for schedule := notify.NewSchedule(period); schedule.Wait(ctx); {
 			if processes := request.ListProcesses(); len(processes) > 0 {
 				idle.observeActivity(w.Inspector.MeasureActivity(processes))
 			}
-			if time.Duration(idle.periods)*period < request.IdleTimeout {
-				return nil
+			if time.Duration(idle.periods)*period >= request.IdleTimeout {
+				w.RecordResolution("cancelling a request to the store", []string{"supervisor -> store: " + request.Description})
+				return newStallError(request.IdleTimeout, request.Description)
 			}
-			w.RecordResolution("cancelling a request to the store", []string{"supervisor -> store: " + request.Description})
-			return newStallError(request.IdleTimeout, request.Description)
-		})
+		}
+		return ctx.Err()
 	}
 	return guard(ctx, watch, func() {}, run)
 }

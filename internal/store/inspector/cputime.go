@@ -8,5 +8,5 @@ import (
 
 // MeasureCPUTime returns the user and system time of a process, or 0 if it has exited.
 func MeasureCPUTime(id watchdog.ProcessID) time.Duration {
-	return time.Duration(readProcess(id).CPUTime() * float64(time.Second))
+	return time.Duration(readProcess(id).cpuTicks) * clockTick
 }

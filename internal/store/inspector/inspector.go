@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"slipstream/internal/postgres"
 	"slipstream/internal/watchdog"
 )
@@ -22,25 +20,6 @@ type Inspector struct{ server *postgres.Server }
 
 // New returns an Inspector that follows server across its restarts.
 func New(server *postgres.Server) Inspector { return Inspector{server} }
-
-// process is the kernel's view of a process. Its State is empty if it has exited.
-type process struct{ procfs.ProcStat }
-
-func readProcess(id watchdog.ProcessID) (observed process) {
-	if found, err := procfs.NewProc(int(id)); err == nil {
-		observed.ProcStat, _ = found.Stat()
-	}
-	return observed
-}
-
-// isBusy reports whether the process is runnable or waits for the disk.
-func (p process) isBusy() bool { return p.State == "R" || p.State == "D" }
-
-// readWaitChannel returns the kernel function in which a process sleeps, or "0" or "" if the kernel does not disclose it.
-func readWaitChannel(id watchdog.ProcessID) string {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
-	return string(content)
-}
 
 // ListProcesses implements watchdog.Inspector.
 func (i Inspector) ListProcesses() []watchdog.ProcessID {
@@ -67,7 +46,7 @@ func (i Inspector) MeasureActivity(ids []watchdog.ProcessID) (activity watchdog.
 		if observed.isBusy() {
 			return watchdog.Activity{Progress: uint64(time.Now().UnixNano())}
 		}
-		activity.Progress += uint64(observed.UTime + observed.STime)
+		activity.Progress += observed.cpuTicks
 	}
 	activity.IsDiskBusy = slices.ContainsFunc(i.ListProcesses(), func(id watchdog.ProcessID) bool { return readProcess(id).State == "D" })
 	return activity

@@ -48,6 +48,6 @@ func (i Inspector) IsIdle() bool {
 	return !slices.ContainsFunc(i.ListProcesses(), func(id watchdog.ProcessID) bool {
 		suspension, _ := i.ReadSuspension(id)
 		observed := readProcess(id) // Its State is only that of the main thread.
-		return suspension.Cause != "" || observed.State != "S" || observed.NumThreads > 1 || diskWaitPattern.MatchString(readWaitChannel(id))
+		return suspension.Cause != "" || observed.State != "S" || observed.threadCount > 1 || diskWaitPattern.MatchString(readWaitChannel(id))
 	})
 }
