@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/apply/batch"
 	"slipstream/internal/apply/commit"
+	"slipstream/internal/apply/rowset"
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 	"slipstream/internal/queue"
@@ -19,8 +20,9 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxWorkers      = 256
-	DefaultParallelChanges = 65_536
+	DefaultMaxWorkers           = 256
+	DefaultParallelChanges      = 65_536
+	DefaultParallelBatchChanges = 2000
 	// DefaultSegmentInterval is the default of the replica, not of Config.
 	DefaultSegmentInterval = 30 * time.Second
 	// hugeChanges exceeds two passes over 5M rows (journal/decisions/apply/resumable-work.md).
@@ -62,6 +64,9 @@ type Config struct {
 	// BatchInterval is the least mean time between the starts of two batches. It bounds the CPU time
 	// that their fixed costs take, and delays nothing while records arrive less often.
 	BatchInterval time.Duration
+	// ParallelBatchChanges is batch.Limits.MinDividedWeight. Lower it if processors are idle and each millisecond
+	// counts: 1 saves a tenth of the lag, for 15% more CPU time (journal/decisions/apply/cost-per-batch.md).
+	ParallelBatchChanges int
 	// GetCPUPressure, if set, returns a value from 0 (processors are idle) to 1 (none is). Under
 	// pressure, batches are less frequent and use fewer sessions.
 	GetCPUPressure func() float64
@@ -162,7 +167,7 @@ func New(config Config) *Engine {
 		limits.ReplayEnd = config.ReplayEnd
 		limits.MaxPendingChanges, limits.MaxRemainder, limits.CutoffPeriodTicks = maxPendingChanges, maxRemainder, int(cutoffPeriod/monitorPeriod)
 	}
-	batchLimits := batch.NewLimits(processorCount)
+	batchLimits := batch.NewLimits(processorCount, rowset.Weight(cmp.Or(config.ParallelBatchChanges, DefaultParallelBatchChanges)))
 	if config.HasNoUndoRecords {
 		batchLimits.MaxInsertSessions = 0
 	}

@@ -16,7 +16,7 @@ import (
 const maxConnectionLimit = 20_000
 
 func newReplicaCommand() *cobra.Command {
-	config := replica.Config{ParallelRows: apply.DefaultParallelChanges, MaxConnections: gateway.DefaultMaxConnections}
+	config := replica.Config{ParallelRows: apply.DefaultParallelChanges, ParallelBatchRows: apply.DefaultParallelBatchChanges, MaxConnections: gateway.DefaultMaxConnections}
 	command := &cobra.Command{
 		Use: "replica --relay ADDR[,ADDR] --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a replica: apply a relay's changes, and serve reads",
@@ -42,6 +42,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")
 	flags.DurationVar(&config.MaxSchemaWork, "max-schema-work", apply.DefaultMaxSchemaWork, "expected duration of schema changes above which only their own tables wait for them")
 	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
+	flags.Var((*countValue)(&config.ParallelBatchRows), "parallel-batch-rows", "row changes from which a batch of small transactions is divided among several connections; fewer trade CPU time for lag")
 	flags.DurationVar(&config.SegmentInterval, "segment-interval", apply.DefaultSegmentInterval, "time of applying an open transaction (a sixth from 12 million row changes on) after which its work is saved against a crash, at the cost of a delay if it then writes a saved row again; 0 turns that off")
 	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of an open transaction after which its work is also saved; 0 leaves that to --segment-interval")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")

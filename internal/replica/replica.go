@@ -69,6 +69,8 @@ type Config struct {
 	QueueBytes                        int64
 	// ParallelRows and SegmentRows are ParallelChanges and SegmentChanges of apply.Config.
 	ParallelRows, SegmentRows int
+	// ParallelBatchRows is apply.Config.ParallelBatchChanges.
+	ParallelBatchRows int
 	// CopySnapshotAge and CopyRangeBytes are seed.Config.MaxSnapshotAge and RangeBytes.
 	CopySnapshotAge time.Duration
 	CopyRangeBytes  int64

@@ -62,7 +62,7 @@ func runCases(t *testing.T, options clustertest.Options, cases []testCase) {
 	for _, test := range cases {
 		options.Fixture += fmt.Sprintf("; CREATE SCHEMA %s; SET search_path = %[1]s, public; %s %s", test.name, commonFixture, test.fixture)
 	}
-	options.ReplicaArguments = append(options.ReplicaArguments, "--workers-per-transaction=3", "--parallel-rows=4000")
+	options.ReplicaArguments = append(options.ReplicaArguments, "--workers-per-transaction=3", "--parallel-rows=4000", "--parallel-batch-rows=1")
 	options.ConfigureNode = func(config *cluster.NodeConfig) {
 		if config.Role == cluster.RoleRelay {
 			config.PrimaryDSN += "&logical_decoding_work_mem=64kB"

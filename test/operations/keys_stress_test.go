@@ -247,7 +247,7 @@ func TestKeyTypesUnderStress(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{
 			Source: source, Fixture: buildKeyedFixture(), RelayCount: 2, ReplicaCount: 2, StoreSettings: frequentVacuumSettings,
-			PrimarySettings: map[string]string{"deadlock_timeout": "20ms"}, ReplicaArguments: []string{"--seed-method", "logical"},
+			PrimarySettings: map[string]string{"deadlock_timeout": "20ms"}, ReplicaArguments: []string{"--seed-method", "logical", "--parallel-batch-rows=1"},
 		})
 		var repeaters []*repeater
 		for range 3 {

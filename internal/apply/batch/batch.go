@@ -128,9 +128,9 @@ type Limits struct {
 }
 
 // NewLimits returns the limits for a machine.
-func NewLimits(processorCount int) Limits {
+func NewLimits(processorCount int, minDividedWeight rowset.Weight) Limits {
 	return Limits{
-		MinDividedWeight: 2000, SliceWeight: 500, MaxSlices: min(processorCount, MaxSlices),
+		MinDividedWeight: minDividedWeight, SliceWeight: 500, MaxSlices: min(processorCount, MaxSlices),
 		InsertSessionWeight: 100, MaxInsertSessions: min(processorCount/2, maxInsertSessions), MinSharedInsertWeight: 2000,
 		MinPartitionedWeight: 40_000, MaxPartitions: min(max(processorCount, 2), MaxSessions),
 	}
