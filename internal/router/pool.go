@@ -18,6 +18,9 @@ const (
 	idleConnectionTimeout = time.Minute
 	// maxOvertakeTime is how long later waiters of a released connection's pool go before one that would have to replace it.
 	maxOvertakeTime = 100 * time.Millisecond
+	// maxAffinityTime is the idle time from which a session takes the latest released connection with its state in place of its previous one.
+	// That concentrates the requests on few backends, which keep their snapshots and CPU caches (journal/decisions/router/read-cost.md).
+	maxAffinityTime = 500 * time.Microsecond
 	// maxSearchLength bounds the idle connections and the waiters that one operation inspects.
 	maxSearchLength = 64
 )
@@ -116,8 +119,9 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	defer s.mutex.Unlock()
 	var reusable *connection
 	own := s.partitions[c.pool]
-	if preferred := c.preferred; preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil &&
-		s.isPreferable(preferred, c) {
+	preferred := c.preferred
+	isPreferable := preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil && s.isPreferable(preferred, c)
+	if isPreferable && (s.isSticky || now.Sub(preferred.releasedAt) < maxAffinityTime) {
 		return s.borrow(preferred, now), true
 	}
 	if own != nil {
@@ -129,6 +133,9 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 				return s.borrow(idle, now), true
 			}
 		}
+	}
+	if isPreferable {
+		return s.borrow(preferred, now), true
 	}
 	// Changing a connection's state costs less than a new one, but takes it from a session that would change it back.
 	isPoolFull := own != nil && int64(own.connectionCount) >= c.pool.sessionCount.Load()
@@ -150,7 +157,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	return nil, false
 }
 
-// isPreferable reports whether the claim's previous connection, which is idle, is still its best one.
+// isPreferable reports whether the claim's previous connection, which is idle, still has the claim's state.
 func (s *connectionSet) isPreferable(previous *connection, c *claim) bool {
 	if s.isSticky {
 		return previous.owner != nil && &previous.owner.state == c.state

@@ -10,6 +10,31 @@ import (
 	"slipstream/internal/pgwire/routerlink"
 )
 
+func TestIdleSessionTakesTheLatestConnectionWithItsState(t *testing.T) {
+	var state, otherState sessionState
+	state.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings(nil)})
+	otherState.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings([]routerlink.Setting{{Name: "a"}})})
+	for _, test := range []struct {
+		isSticky      bool
+		idleTime      time.Duration
+		expectedIndex int
+	}{{false, maxAffinityTime / 2, 0}, {false, maxAffinityTime, 1}, {true, maxAffinityTime, 0}} {
+		set, shared, now := &connectionSet{limit: 3, isSticky: test.isSticky}, &pool{}, time.Unix(0, 0)
+		shared.sessionCount.Store(3)
+		owner := &session{state: state}
+		connections := []*connection{{state: state, owner: owner}, {state: state}, {state: otherState}}
+		for _, opened := range connections {
+			set.acquire(&claim{pool: shared, mayOpen: true}, now)
+			set.adopt(opened, shared, now)
+			set.release(opened, now)
+		}
+		granted, _ := set.acquire(&claim{pool: shared, state: &owner.state, preferred: connections[0], mayOpen: true}, now.Add(test.idleTime))
+		if index := slices.Index(connections, granted); index != test.expectedIndex {
+			t.Errorf("%+v: got connection %d", test, index)
+		}
+	}
+}
+
 // TestPoolModel runs random clients of several pools against one connectionSet.
 func TestPoolModel(t *testing.T) {
 	type client struct {

@@ -37,6 +37,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/router/routing"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/textfile"
 )
 
@@ -238,7 +239,7 @@ func (s *server) serveClients(stop func()) {
 		default:
 			clients.Go(func() {
 				defer s.sockets.Release(1)
-				s.serveClient(socket)
+				s.serveClient(scheduling.UseRawCalls(socket))
 			})
 		}
 	}

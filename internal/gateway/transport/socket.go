@@ -16,9 +16,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -113,19 +114,9 @@ func (s *Socket) call(name string, callNumber uintptr, buffer []byte, limit *dea
 }
 
 // tryCall returns false if the call in progress would block.
-//
-// It does not announce the call to Go's scheduler. That would wake the runtime's monitor thread and
-// hand the processor to another thread, which costs more than the call.
 func (s *Socket) tryCall() bool {
-	for {
-		var count uintptr
-		count, _, s.errno = syscall.RawSyscall6(s.callNumber, uintptr(s.descriptor),
-			uintptr(unsafe.Pointer(unsafe.SliceData(s.buffer))), uintptr(len(s.buffer)), unix.MSG_NOSIGNAL, 0, 0)
-		if s.errno != unix.EINTR {
-			s.byteCount = int(count)
-			return s.errno != unix.EAGAIN
-		}
-	}
+	s.byteCount, s.errno = scheduling.CallSocket(s.callNumber, uintptr(s.descriptor), s.buffer)
+	return s.errno != unix.EAGAIN
 }
 
 // watch changes the socket's entry in the epoll instance that its session waits on. If one of
