@@ -102,11 +102,15 @@ func (d *direction) watchEvents(socket int, events uint32) error {
 	return nil
 }
 
-// transfer calls recvfrom or sendto.
 func (c *conn) transfer(callNumber uintptr, buffer []byte) (int, syscall.Errno) {
+	return Transfer(callNumber, uintptr(c.descriptor), buffer[:min(len(buffer), maxCallBytes)])
+}
+
+// Transfer calls recvfrom or sendto without waiting, and without announcing the call to the scheduler.
+func Transfer(callNumber, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall6(callNumber, uintptr(c.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
-			uintptr(min(len(buffer), maxCallBytes)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+		count, _, errno := syscall.RawSyscall6(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+			uintptr(len(buffer)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
 		if errno == 0 {
 			return int(count), 0
 		} else if errno != unix.EINTR {

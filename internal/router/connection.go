@@ -14,7 +14,7 @@ import (
 
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
-	"slipstream/internal/scheduling"
+	"slipstream/internal/rawsocket"
 )
 
 const (
@@ -70,7 +70,7 @@ func (s *server) dialReplica(ctx context.Context, r *replica, parameters map[str
 	if err != nil {
 		return nil, err
 	}
-	socket = scheduling.UseRawCalls(socket)
+	socket = rawsocket.Wrap(socket)
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	c := &connection{replica: r, socket: socket, conn: socket}
 	if s.replicaAuthorities != nil {

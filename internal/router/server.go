@@ -36,8 +36,8 @@ import (
 	"slipstream/internal/configerror"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/pgwire"
+	"slipstream/internal/rawsocket"
 	"slipstream/internal/router/routing"
-	"slipstream/internal/scheduling"
 	"slipstream/internal/textfile"
 )
 
@@ -239,7 +239,7 @@ func (s *server) serveClients(stop func()) {
 		default:
 			clients.Go(func() {
 				defer s.sockets.Release(1)
-				s.serveClient(scheduling.UseRawCalls(socket))
+				s.serveClient(rawsocket.Wrap(socket))
 			})
 		}
 	}

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"slipstream/internal/scheduling"
+	"slipstream/internal/rawsocket"
 )
 
 const (
@@ -115,7 +115,7 @@ func (s *Socket) call(name string, callNumber uintptr, buffer []byte, limit *dea
 
 // tryCall returns false if the call in progress would block.
 func (s *Socket) tryCall() bool {
-	s.byteCount, s.errno = scheduling.CallSocket(s.callNumber, uintptr(s.descriptor), s.buffer)
+	s.byteCount, s.errno = rawsocket.Transfer(s.callNumber, uintptr(s.descriptor), s.buffer)
 	return s.errno != unix.EAGAIN
 }
 

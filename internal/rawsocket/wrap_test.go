@@ -1,4 +1,4 @@
-package scheduling
+package rawsocket
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestRawCallsFollowTheContractOfConn(t *testing.T) {
+func TestWrapFollowsTheContractOfConn(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testsupport.RequireNoError(t, err)
 	defer listener.Close()
@@ -21,7 +21,7 @@ func TestRawCallsFollowTheContractOfConn(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	accepted, err := listener.Accept()
 	testsupport.RequireNoError(t, err)
-	writer, reader := UseRawCalls(dialed), UseRawCalls(accepted)
+	writer, reader := Wrap(dialed), Wrap(accepted)
 
 	testsupport.RequireNoError(t, accepted.SetReadDeadline(time.Now().Add(time.Millisecond)))
 	if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -1,4 +1,4 @@
-package scheduling
+package rawsocket
 
 import (
 	"io"
@@ -6,27 +6,14 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// CallSocket runs recvfrom or sendto, which bypass the file layer, on a non-blocking socket.
-//
-// It does not announce the call to Go's scheduler. That would wake the runtime's monitor thread, which
-// hands the processor to another thread, and costs more than the call.
-func CallSocket(callNumber, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	for {
-		count, _, errno := syscall.RawSyscall6(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_NOSIGNAL, 0, 0)
-		if errno != unix.EINTR {
-			return int(count), errno
-		}
-	}
-}
-
-// UseRawCalls returns a connection that reads and writes socket with CallSocket, or socket itself if it has no descriptor.
-// Both share their deadlines, and closing either closes both.
-func UseRawCalls(socket net.Conn) net.Conn {
+// Wrap returns a connection that reads and writes socket with Transfer, or socket itself if it has no descriptor.
+// Both share their deadlines, and closing either closes both. Unlike WrapDial it needs no further descriptors, and
+// leaves the socket in the runtime's poller, which suits TCP.
+func Wrap(socket net.Conn) net.Conn {
 	provider, hasDescriptor := socket.(syscall.Conn)
 	if !hasDescriptor {
 		return socket
@@ -35,13 +22,13 @@ func UseRawCalls(socket net.Conn) net.Conn {
 	if err != nil {
 		return socket
 	}
-	c := &rawCallConn{Conn: socket}
+	c := &wrappedConn{Conn: socket}
 	c.reading.initialize("recvfrom", unix.SYS_RECVFROM, raw.Read)
 	c.writing.initialize("sendto", unix.SYS_SENDTO, raw.Write)
 	return c
 }
 
-type rawCallConn struct {
+type wrappedConn struct {
 	net.Conn
 	reading, writing socketCall
 }
@@ -62,14 +49,14 @@ type socketCall struct {
 func (c *socketCall) initialize(name string, callNumber uintptr, repeat func(func(uintptr) bool) error) {
 	c.name, c.repeat = name, repeat
 	c.try = func(descriptor uintptr) bool {
-		c.byteCount, c.errno = CallSocket(callNumber, descriptor, c.buffer)
+		c.byteCount, c.errno = Transfer(callNumber, descriptor, c.buffer)
 		return c.errno != unix.EAGAIN
 	}
 }
 
 // run requires mutex.
 func (c *socketCall) run(buffer []byte) (int, error) {
-	c.buffer = buffer
+	c.buffer = buffer[:min(len(buffer), maxCallBytes)]
 	err := c.repeat(c.try)
 	if c.buffer = nil; err != nil {
 		return 0, err
@@ -79,7 +66,7 @@ func (c *socketCall) run(buffer []byte) (int, error) {
 	return c.byteCount, nil
 }
 
-func (c *rawCallConn) Read(buffer []byte) (int, error) {
+func (c *wrappedConn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
@@ -92,7 +79,7 @@ func (c *rawCallConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *rawCallConn) Write(data []byte) (writtenCount int, err error) {
+func (c *wrappedConn) Write(data []byte) (writtenCount int, err error) {
 	c.writing.mutex.Lock()
 	defer c.writing.mutex.Unlock()
 	for writtenCount < len(data) && err == nil {
