@@ -79,6 +79,9 @@ type ReplicaStatus struct {
 	// TableCopy describes the running copy of single tables, and TableCopyError why the latest attempt failed.
 	TableCopy      *SeedProgress `json:"table_copy,omitempty"`
 	TableCopyError string        `json:"table_copy_error,omitempty"`
+	// PendingIndexes counts the indexes that readable tables lack and will get, and BuildingIndexes those of them whose build is running.
+	PendingIndexes  int `json:"pending_indexes"`
+	BuildingIndexes int `json:"building_indexes"`
 	// DefaultStalenessOverride is an operator's default for slipstream.max_staleness.
 	DefaultStalenessOverride string `json:"default_staleness_override,omitempty"`
 	// RouterURLs are the admin URLs of the routers that use the replica.

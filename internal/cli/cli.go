@@ -85,7 +85,7 @@ in the TOML file that --config names (data-dir = "..."). Flags take precedence, 
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddGroup(&cobra.Group{ID: nodeGroup, Title: "Nodes:"}, &cobra.Group{ID: operatorGroup, Title: "Operator commands:"})
 	root.AddCommand(newRelayCommand(), newReplicaCommand(), newRouterCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(),
-		newStatusCommand(), newForgetCommand(), newVerifyCommand(), newResyncCommand(), newStalenessCommand(),
+		newStatusCommand(), newForgetCommand(), newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newIndexesCommand(),
 		newReclaimCommand(), newImageCommand())
 	return root
 }

@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
+	"slipstream/internal/schema"
 	"slipstream/internal/seed"
 )
 
@@ -31,7 +32,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", "`directory` with PostgreSQL's server programs (default: those of the store, or for a new one the primary's major version)")
 	flags.StringVar(&config.ListenAddress, "listen", gateway.DefaultListenAddress, "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
-	flags.StringVar(&config.AdminTokenFile, "admin-token-file", "", "`file` with the secret that verify, resync and default-staleness must send; without it they work only from this machine")
+	flags.StringVar(&config.AdminTokenFile, "admin-token-file", "", "`file` with the secret that verify, resync, indexes and default-staleness must send; without it they work only from this machine")
 	flags.StringVar(&config.RouterTokenFile, "router-token-file", "", "`file` with the secret of the routers; without it none is accepted")
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
@@ -57,7 +58,8 @@ func newReplicaCommand() *cobra.Command {
 		"auto clones a peer's files if it can; logical always copies rows and builds the indexes; primary does so only from the primary")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
 	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")
-	flags.StringArrayVar(&config.Schema.ReplicaIndexes, "replica-index", nil, "CREATE INDEX `statement` for an index that only this replica has (repeatable)")
+	var indexOptions schema.IndexOptions
+	addIndexFlags(flags, &indexOptions)
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		if err := errors.Join(requireSettings(command, "relay", "data-dir"), checkAddresses("relay", config.RelayAddresses),
@@ -77,6 +79,9 @@ func newReplicaCommand() *cobra.Command {
 		}
 		if config.PrimaryDSN, err = primary.readDSN(); err != nil {
 			return err
+		}
+		if config.Schema.ReloadIndexes, err = followIndexOptions(command, indexOptions, config.Logger); err != nil {
+			return usageError{err}
 		}
 		configureRuntime()
 		relaxTimers()

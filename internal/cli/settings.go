@@ -24,6 +24,8 @@ const (
 	alternativeAnnotation = "alternative"
 	// commandLineOnlyAnnotation marks a flag that neither a variable nor the file can set.
 	commandLineOnlyAnnotation = "command-line-only"
+	// overridesFileAnnotation marks a flag that the command line or a variable has set.
+	overridesFileAnnotation = "overrides-file"
 )
 
 // setting is a value for a flag, from the environment or the configuration file.
@@ -50,6 +52,9 @@ func loadSettings(command *cobra.Command, environment []string) error {
 	if settings, err = readConfigurationFile(command, path); err != nil {
 		return err
 	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		_ = command.Flags().SetAnnotation(flag.Name, overridesFileAnnotation, []string{}) // The flag exists.
+	})
 	return applySettings(command.Flags(), settings)
 }
 

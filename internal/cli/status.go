@@ -181,6 +181,9 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	if status.TableCopy != nil {
 		notes = append(notes, "copying tables "+formatProgress(status.TableCopy))
 	}
+	if status.PendingIndexes > 0 {
+		notes = append(notes, fmt.Sprintf("%d indexes are pending, %d of them being built; queries run without them meanwhile", status.PendingIndexes, status.BuildingIndexes))
+	}
 	if status.RepairCount > 0 {
 		notes = append(notes, fmt.Sprintf("apply has failed %d times and resumed without a seed, last for: %s", status.RepairCount, status.RepairReason))
 	}

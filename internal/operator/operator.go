@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/schema"
 	"slipstream/internal/verify"
 )
 
@@ -21,6 +22,8 @@ const (
 	VerifyPath    = "/verify"
 	ResyncPath    = "/resync"
 	StalenessPath = "/default-staleness"
+	// IndexesPath takes an empty object.
+	IndexesPath = "/indexes"
 	// ForgetPath is a relay's. The others are a replica's.
 	ForgetPath = "/forget"
 )
@@ -39,6 +42,9 @@ type TablesRequest struct {
 
 // VerifyResponse is the answer of VerifyPath.
 type VerifyResponse = verify.Result
+
+// IndexesResponse is the answer of IndexesPath.
+type IndexesResponse = schema.IndexReport
 
 // ResyncResponse is the answer of ResyncPath, which comes when the copies are complete.
 type ResyncResponse struct {

@@ -40,6 +40,8 @@ var statusMetrics = []statusMetric{
 		func(status *admin.ReplicaStatus) int { return len(status.Streams) }),
 	newStatusMetric("unavailable_tables", "Tables that are not replicated or are being copied.", prometheus.GaugeValue,
 		func(status *admin.ReplicaStatus) int { return len(status.UnavailableTables) }),
+	newStatusMetric("pending_indexes", "Indexes that readable tables lack and will get.", prometheus.GaugeValue,
+		func(status *admin.ReplicaStatus) int { return status.PendingIndexes }),
 	newStatusMetric("default_staleness_overridden", "1 while an operator's default for slipstream.max_staleness is in effect.", prometheus.GaugeValue,
 		func(status *admin.ReplicaStatus) int { return min(len(status.DefaultStalenessOverride), 1) }),
 	newStatusMetric("applied_transactions_total", "Transactions of the primary that were applied.", prometheus.CounterValue,

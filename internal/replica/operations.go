@@ -35,7 +35,17 @@ func (n *node) newOperatorHandlers() map[string]http.Handler {
 		"POST " + operator.VerifyPath:    operator.NewHandler(token, n.verifyTables),
 		"POST " + operator.ResyncPath:    operator.NewHandler(token, n.resyncTables),
 		"POST " + operator.StalenessPath: operator.NewHandler(token, n.overrideStaleness),
+		"POST " + operator.IndexesPath:   operator.NewHandler(token, n.reportIndexes),
 	}
+}
+
+func (n *node) reportIndexes(ctx context.Context, _ struct{}) (operator.IndexesResponse, error) {
+	_, conn, err := n.connectApplyingStore(ctx)
+	if err != nil {
+		return operator.IndexesResponse{}, err
+	}
+	defer primary.Close(conn)
+	return schema.ReportIndexes(ctx, conn, n.indexMonitor.GetOptions().ExcludeIndexes)
 }
 
 func (n *node) overrideStaleness(_ context.Context, request operator.Staleness) (response operator.Staleness, err error) {

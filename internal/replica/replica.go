@@ -111,6 +111,7 @@ type node struct {
 
 	counters     apply.Counters
 	seedProgress seed.Progress
+	indexMonitor schema.IndexMonitor
 	relayToken   *textfile.Reloader[string]
 	cloneSource  clone.Source
 	// cloneReceiver is set during a clone, and cloneRefusal says why the latest seed is none.
@@ -183,7 +184,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.followServerSettings()
 	n.config.Schema.GetSource, n.config.Schema.OnLocalTypes = n.relaySource.get, n.announceLocalTypes
-	n.config.Schema.FatalScripts = &schema.FatalScripts{}
+	n.config.Schema.FatalScripts, n.config.Schema.IndexMonitor = &schema.FatalScripts{}, &n.indexMonitor
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
 	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"slipstream/internal/admin"
@@ -77,6 +78,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 		status.TableCopyError = n.tableCopyError.Error()
 	}
 	n.mutex.Unlock()
+	backlog := n.indexMonitor.GetBacklog()
+	status.PendingIndexes, status.BuildingIndexes = backlog.PendingCount, backlog.RunningCount
+	status.SchemaProblems = slices.Concat(status.SchemaProblems, n.indexMonitor.ListFailures())
 	status.DefaultStalenessOverride = n.formatStalenessOverride()
 	if local := n.localTypes.Load(); local != nil {
 		status.LocalTypesReason = local.Reason

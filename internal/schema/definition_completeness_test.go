@@ -215,7 +215,9 @@ func TestAnalysisKeepsIndexesOfPartitionedTable(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE booking (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF booking DEFAULT; INSERT INTO booking VALUES (1)")
 	p.run("ALTER TABLE booking ALTER id SET STATISTICS 10")
-	p.must(analyzeInstalledTables(t.Context(), session{p.store}))
+	p.waitForStore("SELECT EXISTS (SELECT FROM slipstream.installed_table)")
+	p.startMaintenance()
+	p.waitForStore("SELECT NOT EXISTS (SELECT FROM slipstream.installed_table WHERE NOT is_analyzed)")
 	p.checkSameResult("SELECT relhasindex::text FROM pg_class WHERE relname = 'booking'")
 }
 

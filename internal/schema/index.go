@@ -143,8 +143,14 @@ func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, na
 	if err != nil {
 		return err
 	}
+	excludePatterns := r.options.loadIndexOptions().ExcludeIndexes
 	for _, index := range missing {
 		index.setFailure("")
+		if isExcluded, err := r.matchesExclusion(ctx, excludePatterns, table, index); err != nil {
+			return err
+		} else if isExcluded && index != keyIndex {
+			continue
+		}
 		isInline := isEmpty || index == keyIndex
 		if !isInline {
 			costFactor := choose(index.Expressions == "" && index.isBtree(), 1, costlyIndexFactor)

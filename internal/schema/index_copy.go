@@ -46,13 +46,19 @@ func DropPlainIndexes(ctx context.Context, store *pgx.Conn, table tablestate.Tab
 }
 
 // BuildMissingIndex builds one plain index that the table lacks and whose OID on the primary exceeds afterOID. It returns that OID, or 0 if there is none.
-func BuildMissingIndex(ctx context.Context, store *pgx.Conn, table tablestate.Table, afterOID uint32, logger *slog.Logger) (uint32, error) {
+func BuildMissingIndex(ctx context.Context, store *pgx.Conn, table tablestate.Table, afterOID uint32, options Options, logger *slog.Logger) (uint32, error) {
 	s := session{store}
 	indexes, existing, err := s.listPlainIndexes(ctx, table)
 	if err != nil {
 		return 0, err
 	}
-	indexes = slices.DeleteFunc(indexes, func(index *object) bool { return index.OID <= afterOID || existing[index.Name].OID != 0 })
+	excluded, err := s.listExcludedIndexes(ctx, options.loadIndexOptions().ExcludeIndexes, uint32(table.ID))
+	if err != nil {
+		return 0, err
+	}
+	indexes = slices.DeleteFunc(indexes, func(index *object) bool {
+		return index.OID <= afterOID || existing[index.Name].OID != 0 || slices.ContainsFunc(excluded, func(other describedIndex) bool { return other.OID == index.OID })
+	})
 	if len(indexes) == 0 {
 		return 0, nil
 	}

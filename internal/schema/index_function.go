@@ -26,8 +26,9 @@ const (
 var resolvedClasses = []description.Class{description.ClassSchema, description.ClassExtension, description.ClassType, description.ClassFunction, description.ClassBuiltin, description.ClassCast, description.ClassOperator,
 	description.ClassCollation, description.ClassDictionary, description.ClassConfiguration}
 
-// buildCheckedIndex runs createIndexConcurrently if the index's expressions may run in apply.
-func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
+// buildCheckedIndex runs createIndex if the index's expressions may run in apply.
+func (b *concurrentBuild) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
+	s := b.session
 	operators, err := s.findIndexResolution(ctx, index.OID)
 	if err != nil {
 		return err
@@ -43,7 +44,7 @@ func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) erro
 		}
 	}
 	if err == nil {
-		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body, operators)
+		err = b.createIndex(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body, operators)
 	}
 	return cmp.Or(err, s.exec(ctx, "RESET application_name"))
 }

@@ -1,13 +1,13 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/zeebo/xxh3"
@@ -26,12 +26,6 @@ type replicaIndex struct {
 	marker            string
 }
 
-// indexFailure is the last failed build of a replica-only index on one table.
-type indexFailure struct {
-	reason   string
-	failedAt time.Time
-}
-
 const identifierPattern = `(?:"(?:[^"]|"")+"|[^\s"().;]+)`
 
 var replicaIndexPattern = regexp.MustCompile(`(?is)^\s*CREATE\s+INDEX\s+(?:CONCURRENTLY\s+)?(?:IF\s+NOT\s+EXISTS\s+)?(?:(` + identifierPattern +
@@ -42,6 +36,16 @@ func (o Options) Validate() error {
 	for _, pattern := range slices.Concat(o.IncludeTables, o.ExcludeTables) {
 		if strings.HasPrefix(pattern, "\ufeff") {
 			return fmt.Errorf("table pattern %+q starts with a byte order mark", pattern)
+		}
+	}
+	return o.loadIndexOptions().Validate()
+}
+
+// Validate checks the options without a database.
+func (o IndexOptions) Validate() error {
+	for _, pattern := range o.ExcludeIndexes {
+		if strings.HasPrefix(pattern, "\ufeff") || slices.Contains(strings.SplitN(strings.TrimSpace(pattern), ".", 2), "") {
+			return fmt.Errorf("index pattern %+q must have the form index or schema.index, without a byte order mark", pattern)
 		}
 	}
 	_, err := parseReplicaIndexes(o.ReplicaIndexes)
@@ -63,21 +67,29 @@ func parseReplicaIndexes(statements []string) ([]replicaIndex, error) {
 // createReplicaIndexes builds the replica-only indexes of a new store. RunMaintenance tries the
 // failed ones again and logs the reason.
 func createReplicaIndexes(ctx context.Context, store *pgx.Conn, options Options) error {
-	m := &maintainer{logger: slog.New(slog.DiscardHandler), failures: map[string]indexFailure{}}
-	if err := m.loadReplicaIndexes(ctx, session{store}, options); err != nil {
-		return err
-	}
-	if err := m.buildReplicaIndexes(ctx, session{store}); err != nil {
-		return err
-	}
-	return m.dropObsoleteIndexes(ctx, session{store})
-}
-
-// loadReplicaIndexes converts the statements of options to the database's encoding, unless it has done so.
-func (m *maintainer) loadReplicaIndexes(ctx context.Context, s session, options Options) (err error) {
-	if m.replicaIndexes != nil {
+	s, indexOptions := session{store}, options.loadIndexOptions()
+	if len(indexOptions.ReplicaIndexes) == 0 {
 		return nil
 	}
+	m := newMaintainer(nil, Options{}, slog.New(slog.DiscardHandler))
+	if err := cmp.Or(m.setIndexOptions(ctx, s, indexOptions), s.setBuildTrigger(ctx, true)); err != nil {
+		return err
+	}
+	jobs, err := m.listReplicaIndexJobs(ctx, s)
+	for _, job := range jobs {
+		if err == nil {
+			err = job.run(ctx, &concurrentBuild{session: s})
+		}
+		if err == nil {
+			err = s.dropObsoleteIndexes(ctx, job.tableOID, nil)
+		}
+	}
+	return cmp.Or(err, s.setBuildTrigger(ctx, false))
+}
+
+// setIndexOptions converts the statements to the database's encoding.
+func (m *maintainer) setIndexOptions(ctx context.Context, s session, options IndexOptions) (err error) {
+	m.monitor.setOptions(options)
 	var statements []string
 	for _, statement := range options.ReplicaIndexes {
 		converted, err := pgclient.QueryValue[string](ctx, s.conn, "SELECT convert_from($1, 'UTF8')", []byte(statement))
@@ -89,12 +101,20 @@ func (m *maintainer) loadReplicaIndexes(ctx context.Context, s session, options 
 			statements = append(statements, converted)
 		}
 	}
-	m.replicaIndexes, err = parseReplicaIndexes(statements)
+	if m.replicaIndexes, err = parseReplicaIndexes(statements); err == nil {
+		m.indexOptions, m.schedule = &options, searchSchedule{}
+	}
 	return err
 }
 
-// buildReplicaIndexes builds each configured index on the ready tables, or leaf partitions, that lack it.
-func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
+// replicaIndexTargetsSQL selects the ready tables, or leaf partitions, of the table $1 that lack an index with the comment $2.
+const replicaIndexTargetsSQL = `
+	SELECT store_oid, store_oid::regclass::text, store_oid = to_regclass($1)::oid FROM slipstream.table_state
+	WHERE is_leaf AND state = 'ready' AND store_oid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1)))
+	  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = store_oid AND obj_description(indexrelid, 'pg_class') = $2)`
+
+// listReplicaIndexJobs returns a job for each configured index that a table lacks, unless it has just failed.
+func (m *maintainer) listReplicaIndexJobs(ctx context.Context, s session) (jobs []job, _ error) {
 	for _, index := range m.replicaIndexes {
 		type target struct {
 			OID          uint32
@@ -102,60 +122,54 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 			IsConfigured bool
 		}
 		tableName := choose(replicaIndexQualified.MatchString(index.table), index.table, "public."+index.table)
-		targets, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[target], `
-			SELECT store_oid, store_oid::regclass::text, store_oid = to_regclass($1)::oid FROM slipstream.table_state
-			WHERE is_leaf AND state = 'ready' AND store_oid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1)))
-			  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = store_oid AND obj_description(indexrelid, 'pg_class') = $2)`,
-			tableName, index.marker)
-		if err != nil {
-			return err
-		}
+		var targets []target
 		exists, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT to_regclass($1) IS NOT NULL", tableName)
-		if err != nil {
-			return err
+		if exists {
+			targets, err = pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[target], replicaIndexTargetsSQL, tableName, index.marker)
 		}
-		if !exists {
-			m.recordReplicaIndexFailure(index, tableName, "the table does not exist")
+		failure := pgclient.DescribeFailure(err)
+		if err != nil && failure == "" {
+			return nil, err
+		} else if !exists {
+			failure = cmp.Or(failure, "the table does not exist")
 		}
+		m.recordReplicaIndexFailure(index, "", failure)
 		for _, table := range targets {
-			if time.Since(m.failures[index.marker+table.Name].failedAt) < 10*time.Second {
+			if m.monitor.hasRecentFailure(replicaIndexKey{index.marker, table.Name}) {
 				continue
 			}
 			name := fmt.Sprintf("slipstream_index_%08x_%d", uint32(xxh3.HashString(index.marker)), table.OID)
 			if table.IsConfigured && index.name != "" {
 				name = index.name
 			}
-			err := buildReplicaIndex(ctx, s, index, table.OID, table.Name, name)
-			if failure := pgclient.DescribeFailure(err); failure != "" {
-				m.recordReplicaIndexFailure(index, table.Name, failure)
-				// The next search would replace the invalid index by that of its own attempt.
-				if err := m.dropObsoleteIndexes(ctx, s); err != nil {
+			jobs = append(jobs, job{jobKey: jobKey{buildJob, table.OID, name}, run: func(ctx context.Context, b *concurrentBuild) error {
+				isBuilt, err := m.buildReplicaIndex(ctx, b, index, table.OID, table.Name, name)
+				failure := pgclient.DescribeFailure(err)
+				if failure == "" && err != nil {
 					return err
+				} else if m.recordReplicaIndexFailure(index, table.Name, failure); isBuilt {
+					m.logger.Info("built a replica-only index", "index", name, "table", table.Name)
 				}
-			} else if err != nil {
-				return err
-			} else {
-				m.logger.Info("built a replica-only index", "index", name, "table", table.Name)
-			}
+				return nil
+			}})
 		}
 	}
-	return nil
+	return jobs, nil
 }
 
 var replicaIndexQualified = regexp.MustCompile(`^` + identifierPattern + `\.`)
 
+// recordReplicaIndexFailure takes an empty reason after a success.
 func (m *maintainer) recordReplicaIndexFailure(index replicaIndex, tableName, reason string) {
-	key := index.marker + tableName
-	if m.failures[key].reason != reason {
-		m.logger.Warn("a replica-only index cannot be built", "statement", strings.TrimPrefix(index.marker, replicaIndexMarker), "table", tableName, "reason", reason)
+	if m.monitor.setFailure(replicaIndexKey{index.marker, tableName}, reason) {
+		m.logger.Warn("a replica-only index cannot be built", "statement", strings.TrimPrefix(index.marker, replicaIndexMarker), "table", cmp.Or(tableName, index.table), "reason", reason)
 	}
-	m.failures[key] = indexFailure{reason, time.Now()}
 }
 
-func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, tableOID uint32, tableName, name string) error {
-	// A trial on an empty copy of the table resolves the definition's names, which may be those of
-	// an extension in the public schema, and shows what it calls.
-	var body, userFunction string
+// resolveReplicaIndex returns the body of the index with qualified names. A trial on an empty copy of the table resolves
+// them, which may be those of an extension in the public schema, and shows what it calls.
+func (s session) resolveReplicaIndex(ctx context.Context, index replicaIndex, tableName string) (body string, _ error) {
+	var userFunction string
 	failure, err := s.attemptAndRollBack(ctx, func() error {
 		if err := s.exec(ctx, `CREATE TABLE slipstream.index_trial (LIKE %s);
 			ALTER TABLE slipstream.index_trial OWNER TO %s; SET LOCAL search_path = pg_catalog, public, pg_temp`,
@@ -174,26 +188,44 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 			SELECT slipstream.get_index_body(i, to_regclass('slipstream.index_trial')), coalesce(slipstream.find_user_function('pg_class', i), '')
 			FROM to_regclass('slipstream.index_trial_index') i`).Scan(&body, &userFunction)
 	})
-	if err != nil {
-		return err
-	} else if failure != "" {
-		return pgclient.UnsupportedError(failure)
+	if failure != "" {
+		return "", pgclient.UnsupportedError(failure)
 	} else if userFunction != "" {
-		return describeUserFunction(userFunction)
+		return "", describeUserFunction(userFunction)
+	}
+	return body, err
+}
+
+// buildReplicaIndex does nothing if the table has got the index or another name since the search, or is no longer ready.
+func (m *maintainer) buildReplicaIndex(ctx context.Context, b *concurrentBuild, index replicaIndex, tableOID uint32, tableName, name string) (isBuilt bool, _ error) {
+	// An excluded index has no relation that would reserve its name.
+	isNameTaken, err := pgclient.QueryRows(ctx, b.conn, pgx.RowTo[bool], `SELECT EXISTS (
+			SELECT FROM slipstream.object WHERE class = 'index' AND parent = id AND definition ->> 'name' = (parse_ident($4))[1]::name::text)
+		FROM slipstream.table_state WHERE store_oid = $1 AND store_oid::regclass::text = $2 AND state = 'ready'
+		  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = store_oid AND obj_description(indexrelid, 'pg_class') = $3)`, tableOID, tableName, index.marker, name)
+	if len(isNameTaken) == 0 {
+		return false, err
+	} else if isNameTaken[0] {
+		return false, pgclient.UnsupportedError("the primary has an index with the name " + name)
+	}
+	body, err := b.resolveReplicaIndex(ctx, index, tableName)
+	if err != nil {
+		return false, err
 	}
 	buildName := fmt.Sprintf("%s%08x_%d", buildingIndexPrefix, uint32(xxh3.HashString(index.marker)), tableOID)
-	if err := s.createIndexConcurrently(ctx, buildName, tableName, body, resolution{}); err != nil {
-		return err
+	if err := b.retireEarlierBuild(ctx, buildName); err != nil {
+		return false, err
 	}
-	return pgx.BeginFunc(ctx, s.conn, func(pgx.Tx) error {
-		existing, err := s.loadIndexes(ctx, tableOID)
-		if err != nil {
+	if err := b.createIndex(ctx, buildName, tableName, body, resolution{}); err != nil {
+		return false, err
+	}
+	err = pgx.BeginFunc(ctx, b.conn, func(pgx.Tx) error {
+		builtNames, err := pgclient.QueryRows(ctx, b.conn, pgx.RowTo[string],
+			"SELECT c.oid::regclass::text FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE relname = $1 AND indrelid = $2 AND indisvalid", buildName, tableOID)
+		if isBuilt = len(builtNames) > 0; !isBuilt {
 			return err
 		}
-		builtName, err := s.getRelationName(ctx, existing[buildName].OID)
-		if err != nil {
-			return err
-		}
-		return s.exec(ctx, "COMMENT ON INDEX %[1]s IS %[2]s; ALTER INDEX %[1]s RENAME TO %[3]s", builtName, sqltext.QuoteLiteral(index.marker), name)
+		return b.exec(ctx, "COMMENT ON INDEX %[1]s IS %[2]s; ALTER INDEX %[1]s RENAME TO %[3]s", builtNames[0], sqltext.QuoteLiteral(index.marker), name)
 	})
+	return isBuilt && err == nil, err
 }

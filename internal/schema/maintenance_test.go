@@ -49,13 +49,14 @@ func TestIndexesAreBuiltInTheBackground(t *testing.T) {
 	p.run("DROP INDEX dropped; ALTER TABLE t RENAME b TO c; ALTER INDEX by_b RENAME TO by_c")
 	p.waitForIndexes("t_pkey")
 
-	// An old snapshot delays the build, but not the rows. Apply terminates a build that blocks it.
-	pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	// An open writer delays the build, but not the rows. Apply terminates a build that blocks it.
+	writer := p.openStore("postgres")
+	pgtest.Exec(t, writer, "BEGIN READ WRITE; LOCK public.t IN ROW EXCLUSIVE MODE")
 	p.startMaintenance()
-	p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots')")
+	p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for writers before build')")
 	p.run("INSERT INTO t VALUES (0, 0, 0)")
 	pgtest.Exec(t, p.store, "SELECT pg_terminate_backend(pid) FROM pg_stat_progress_create_index")
-	pgtest.Exec(t, p.reader, "COMMIT")
+	pgtest.Exec(t, writer, "COMMIT")
 	p.waitForIndexes("by_c", "t_a_key", "t_pkey")
 	p.checkMatch()
 
@@ -120,6 +121,7 @@ func TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot(t *testing.T) {
 	for name, addIndex := range map[string]func(*pair){
 		"replicated":   func(p *pair) { p.run(createIndex) },
 		"replica-only": func(p *pair) { p.options.ReplicaIndexes = []string{createIndex} },
+		"awaited":      func(p *pair) { p.options.ReplicaIndexes = []string{createIndex} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,8 +131,22 @@ func TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot(t *testing.T) {
 			pgtest.Exec(t, exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ")
 			snapshotName := pgtest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()")
 			pgtest.Exec(t, p.store, "DELETE FROM public.task WHERE id = 0")
-			stop := p.startMaintenance()
-			p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots' AND current_locker_pid <> 0)")
+			var stop func()
+			if name == "awaited" { // Nothing cancels the wait of a seed's build, so the event trigger hides its index.
+				var running sync.WaitGroup
+				builder := p.openStore("slipstream_store")
+				pgtest.Exec(t, builder, maintenanceSettings)
+				running.Go(func() {
+					if err := createReplicaIndexes(t.Context(), builder, p.options); err != nil {
+						t.Error(err)
+					}
+				})
+				stop = running.Wait
+				p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots' AND current_locker_pid <> 0)")
+			} else {
+				stop = p.startMaintenance()
+				p.waitForIndexes("by_state", "task_pkey")
+			}
 			pgtest.Exec(t, p.reader, "SET enable_seqscan = off")
 			pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "+sqltext.QuoteLiteral(snapshotName))
 			pgtest.Exec(t, exporter, "COMMIT")

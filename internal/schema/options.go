@@ -13,8 +13,11 @@ type Options struct {
 	// which * matches any characters. An empty IncludeTables selects every table. A partition
 	// matches if it or one of its ancestors does.
 	IncludeTables, ExcludeTables []string
-	// ReplicaIndexes are CREATE INDEX statements for indexes that exist on this replica only.
-	ReplicaIndexes []string
+	// ReplicaIndexes and ExcludeIndexes are those of IndexOptions. ReloadIndexes, unless it is nil, returns their present values.
+	ReplicaIndexes, ExcludeIndexes []string
+	ReloadIndexes                  func() IndexOptions
+	// IndexMonitor, unless it is nil, receives the state of RunMaintenance's work on indexes.
+	IndexMonitor *IndexMonitor
 	// AlwaysCopiedTables are copied when they become replicable, even without rows. The transaction that creates
 	// a table can then not fail with a RejectedRowError, whose resolution needs the table to exist.
 	AlwaysCopiedTables []change.TableID
@@ -33,6 +36,21 @@ type Options struct {
 	TypeOIDReader *TypeOIDReader
 	// OnLocalTypes, unless it is nil, precedes the commit of a schema change that can have added a type without the primary's OID.
 	OnLocalTypes func(context.Context, LocalTypes)
+}
+
+// IndexOptions are the options that can change while a replica runs.
+type IndexOptions struct {
+	// ReplicaIndexes are CREATE INDEX statements for indexes that exist on this replica only.
+	ReplicaIndexes []string
+	// ExcludeIndexes are patterns like those of Options.ExcludeTables, for the primary's indexes that this replica omits.
+	ExcludeIndexes []string
+}
+
+func (o Options) loadIndexOptions() IndexOptions {
+	if o.ReloadIndexes != nil {
+		return o.ReloadIndexes()
+	}
+	return IndexOptions{o.ReplicaIndexes, o.ExcludeIndexes}
 }
 
 // SeedPlan is the work that remains after CreateObjects.

@@ -184,7 +184,7 @@ func removeChangeGuards(ctx context.Context, s session) error {
 				return err
 			}
 			return s.exec(ctx, `DO $$ BEGIN
-				IF EXISTS (%[2]s AND stxrelid = %[1]d) THEN DROP STATISTICS pg_catalog.slipstream_change_%[1]d; END IF;
+				IF EXISTS (%[2]s AND stxrelid = %[1]d) THEN PERFORM slipstream.retire_guard('slipstream_change_%[1]d'); END IF;
 			END $$`, oid, removable)
 		}))
 	}

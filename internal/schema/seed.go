@@ -48,6 +48,9 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err := setDefaultCompression(ctx, r.session); err != nil {
 		return SeedPlan{}, err
 	}
+	if err := r.removeExcludedStatements(ctx); err != nil {
+		return SeedPlan{}, err
+	}
 	plan := SeedPlan{IndexStatements: r.indexStatements}
 	for _, o := range r.changed {
 		if o.Class == description.ClassRelation && o.Member && o.isLeaf() {

@@ -53,19 +53,22 @@ func (o Options) hasPatterns() bool { return len(o.IncludeTables)+len(o.ExcludeT
 
 // selects reports whether the options select a table, given the names of it and its ancestors.
 func (o Options) selects(schemas, names [][]byte) bool {
-	matches := func(pattern string) bool {
-		schemaPattern, namePattern, isQualified := strings.Cut(pattern, ".")
-		if !isQualified {
-			schemaPattern, namePattern = "*", pattern
-		}
-		for index, name := range names {
-			if matchName(schemaPattern, string(schemas[index])) && matchName(namePattern, string(name)) {
-				return true
-			}
-		}
-		return false
-	}
+	matches := func(pattern string) bool { return matchLineage(pattern, schemas, names) }
 	return (len(o.IncludeTables) == 0 || slices.ContainsFunc(o.IncludeTables, matches)) && !slices.ContainsFunc(o.ExcludeTables, matches)
+}
+
+// matchLineage reports whether pattern, of the form name or schema.name, matches one of names in the schema at the same index.
+func matchLineage(pattern string, schemas, names [][]byte) bool {
+	schemaPattern, namePattern, isQualified := strings.Cut(pattern, ".")
+	if !isQualified {
+		namePattern = pattern
+	}
+	for index, name := range names {
+		if matchName(namePattern, string(name)) && (!isQualified || matchName(schemaPattern, string(schemas[index]))) {
+			return true
+		}
+	}
+	return false
 }
 
 // matchName takes pattern literally, and also as SQL would read it: Item is item, and "Item" is Item.

@@ -185,33 +185,3 @@ func ListUnindexedTables(ctx context.Context, store *pgx.Conn, ids []change.Tabl
 func FillLookupIndex(ctx context.Context, store *pgx.Conn, table tablestate.Table) error {
 	return session{store}.exec(ctx, "SELECT slipstream.fill_lookup_index(%d)", table.StoreOID)
 }
-
-// The store's statistics attribute a shadow table's rows to that table, so autovacuum does not process them.
-
-// analyzeInstalledTables precedes any index build, because the planner needs the statistics at once.
-func analyzeInstalledTables(ctx context.Context, s session) error {
-	return processInstalledTables(ctx, s, false, AnalyzeCommand, "UPDATE slipstream.installed_table SET is_analyzed = true")
-}
-
-func vacuumInstalledTables(ctx context.Context, s session) error {
-	return processInstalledTables(ctx, s, true, "VACUUM (TRUNCATE false)", "DELETE FROM slipstream.installed_table")
-}
-
-func processInstalledTables(ctx context.Context, s session, isAnalyzed bool, command, recordSQL string) error {
-	type installedTable struct {
-		ID   int64
-		Name *string // nil for a dropped table
-	}
-	tables, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[installedTable], `
-		SELECT i.id, t.store_oid::regclass::text FROM slipstream.installed_table i LEFT JOIN slipstream.table_state t USING (store_oid)
-		WHERE is_analyzed = $1 AND state IS DISTINCT FROM 'copying'`, isAnalyzed)
-	for _, table := range tables {
-		if err == nil && table.Name != nil {
-			err = IgnoreRowFailure(s.exec(ctx, "%s %s", command, *table.Name))
-		}
-		if err == nil {
-			err = s.exec(ctx, "%s WHERE id = %d", recordSQL, table.ID)
-		}
-	}
-	return err
-}

@@ -110,7 +110,7 @@ func (l *loader) buildMissingIndexes(ctx context.Context, table *tableLoad) erro
 		for builtOID := uint32(0); ; {
 			previousOID := builtOID
 			if err := l.lockTable(ctx, store, table.Table, func(target copyTarget) (err error) {
-				builtOID, err = schema.BuildMissingIndex(ctx, target.conn, target.Table, previousOID, l.config.Logger)
+				builtOID, err = schema.BuildMissingIndex(ctx, target.conn, target.Table, previousOID, l.config.Schema, l.config.Logger)
 				return err
 			}); err != nil || builtOID == 0 {
 				return err

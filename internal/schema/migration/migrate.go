@@ -40,7 +40,7 @@ var storeFunctionScripts = []string{
 	"extension_members",
 	"store_type_oids", "store_extension", "store_script_roles",
 	"store_generated", "store_reference_systems", "store_box", "store_stored_values", "store_domains",
-	"store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
+	"store_retired_guards", "store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
 	"store_shadow", "store_large_tables",
 	"store_catalog_guard", "store_display", "store_dump", "store_sequences",
 }
