@@ -13,26 +13,27 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/operator"
-	"slipstream/internal/schema"
+	"slipstream/internal/replica"
 	"slipstream/internal/textfile"
 )
 
 const replicaIndexFlag, excludeIndexFlag = "replica-index", "exclude-index"
 
-func addIndexFlags(flags *pflag.FlagSet, options *schema.IndexOptions) {
+func addIndexFlags(flags *pflag.FlagSet, options *replica.IndexOptions) {
 	const reloadUsage = "; a change in the --config file needs no restart"
 	flags.StringArrayVar(&options.ReplicaIndexes, replicaIndexFlag, nil, "CREATE INDEX `statement` for an index that only this replica has (repeatable)"+reloadUsage)
 	flags.StringSliceVar(&options.ExcludeIndexes, excludeIndexFlag, nil, "omit the primary's indexes that match these `patterns`: index or schema.index, with * as a wildcard"+reloadUsage)
 }
 
 // followIndexOptions returns a function for the present values of the flags of addIndexFlags, which were initial at the start.
-func followIndexOptions(command *cobra.Command, initial schema.IndexOptions, logger *slog.Logger) (func() schema.IndexOptions, error) {
+func followIndexOptions(command *cobra.Command, initial replica.IndexOptions, logger *slog.Logger) (func() replica.IndexOptions, error) {
 	path, _ := command.Flags().GetString(configFlag)
 	if file, err := os.Stat(path); err != nil || !file.Mode().IsRegular() { // A pipe can be read only once.
-		return func() schema.IndexOptions { return initial }, initial.Validate()
+		return func() replica.IndexOptions { return initial }, initial.Validate()
 	}
-	reloader, err := textfile.NewReloader(logger, func() (options schema.IndexOptions, err error) {
+	reloader, err := textfile.NewReloader(logger, func() (options replica.IndexOptions, err error) {
 		settings, err := readConfigurationFile(command, path)
 		if err != nil {
 			return options, err
@@ -58,8 +59,8 @@ func followIndexOptions(command *cobra.Command, initial schema.IndexOptions, log
 func newIndexesCommand() *cobra.Command {
 	return replicaAction[operator.IndexesResponse]{
 		defaultTimeout: time.Minute, print: printIndexReport,
-		run: func(ctx context.Context, replica replicaClient, _ []string) (response operator.IndexesResponse, err error) {
-			err = replica.post(ctx, operator.IndexesPath, struct{}{}, &response)
+		run: func(ctx context.Context, client replicaClient, _ []string) (response operator.IndexesResponse, err error) {
+			err = client.post(ctx, operator.IndexesPath, struct{}{}, &response)
 			return response, err
 		},
 	}.newCommand(&cobra.Command{
@@ -71,18 +72,18 @@ With --json it lists all indexes. A reader's scan can take 10 seconds to be coun
 }
 
 func printIndexReport(output io.Writer, report operator.IndexesResponse) bool {
-	notes := map[schema.IndexState]string{
-		schema.IndexUnused: "", schema.IndexExcluded: "", schema.IndexMissing: "; see 'slipstream status'",
-		schema.IndexUncertain: "; it begins with the table's key, so its scans may all be apply's",
+	notes := map[admin.IndexState]string{
+		admin.IndexUnused: "", admin.IndexExcluded: "", admin.IndexMissing: "; see 'slipstream status'",
+		admin.IndexUncertain: "; it begins with the table's key, so its scans may all be apply's",
 	}
 	var details strings.Builder
 	var unusedCount, unusedBytes int64
 	for _, index := range report.Indexes {
 		note, isListed := notes[index.State]
-		if index.State == schema.IndexRequired && index.MatchesPattern {
+		if index.State == admin.IndexRequired && index.MatchesPattern {
 			note, isListed = "; --exclude-index does not apply, because "+index.Reason, true
 		}
-		if index.State == schema.IndexUnused {
+		if index.State == admin.IndexUnused {
 			unusedCount, unusedBytes = unusedCount+1, unusedBytes+index.Bytes
 		}
 		if isListed {
@@ -94,7 +95,7 @@ func printIndexReport(output io.Writer, report operator.IndexesResponse) bool {
 	for _, pattern := range report.UnmatchedPatterns {
 		fmt.Fprintf(output, "  the --exclude-index pattern %q matches no index\n", pattern)
 	}
-	if slices.ContainsFunc(report.Indexes, func(index schema.IndexUsage) bool { return index.State == schema.IndexUnused && !index.IsReplicaOnly }) {
+	if slices.ContainsFunc(report.Indexes, func(index admin.IndexUsage) bool { return index.State == admin.IndexUnused && !index.IsReplicaOnly }) {
 		fmt.Fprintln(output, "  next action: if that period covers all your queries, add the unused ones to exclude-index in this replica's --config file")
 	}
 	return true

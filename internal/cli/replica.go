@@ -9,7 +9,6 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
-	"slipstream/internal/schema"
 	"slipstream/internal/seed"
 )
 
@@ -58,7 +57,7 @@ func newReplicaCommand() *cobra.Command {
 		"auto clones a peer's files if it can; logical always copies rows and builds the indexes; primary does so only from the primary")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
 	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")
-	var indexOptions schema.IndexOptions
+	var indexOptions replica.IndexOptions
 	addIndexFlags(flags, &indexOptions)
 
 	command.RunE = func(*cobra.Command, []string) (err error) {

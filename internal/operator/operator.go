@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"slipstream/internal/admin"
-	"slipstream/internal/schema"
 	"slipstream/internal/verify"
 )
 
@@ -44,7 +43,7 @@ type TablesRequest struct {
 type VerifyResponse = verify.Result
 
 // IndexesResponse is the answer of IndexesPath.
-type IndexesResponse = schema.IndexReport
+type IndexesResponse = admin.IndexReport
 
 // ResyncResponse is the answer of ResyncPath, which comes when the copies are complete.
 type ResyncResponse struct {

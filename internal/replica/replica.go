@@ -87,6 +87,9 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
+// IndexOptions are the results of Config.Schema.ReloadIndexes.
+type IndexOptions = schema.IndexOptions
+
 // node is a running replica.
 type node struct {
 	config         Config

@@ -10,55 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
-// IndexState classifies an index in an IndexReport.
-type IndexState string
-
-// The states of an index. A partitioned index has the first one that any of its partitions' indexes has.
-const (
-	// IndexRequired cannot be excluded.
-	IndexRequired IndexState = "required"
-	// IndexUsed has been scanned by a reader.
-	IndexUsed IndexState = "used"
-	// IndexUncertain has been scanned, but apply can also find rows through it.
-	IndexUncertain IndexState = "uncertain"
-	// IndexUnused is maintained, and has not been scanned.
-	IndexUnused IndexState = "unused"
-	// IndexMissing has yet to be built or cannot be, or its table is not ready.
-	IndexMissing IndexState = "missing"
-	// IndexExcluded matches IndexOptions.ExcludeIndexes.
-	IndexExcluded IndexState = "excluded"
-)
-
-var indexStateOrder = []IndexState{IndexRequired, IndexUsed, IndexUncertain, IndexUnused, IndexMissing, IndexExcluded}
-
-// IndexUsage describes an index, or a partitioned one together with those of the partitions.
-type IndexUsage struct {
-	// Name has the form schema.index. That of a replica-only index is its statement.
-	Name          string     `json:"name"`
-	IsReplicaOnly bool       `json:"replica_only,omitempty"`
-	State         IndexState `json:"state"`
-	// Reason is set for IndexRequired.
-	Reason string `json:"reason,omitempty"`
-	// MatchesPattern is set if IndexOptions.ExcludeIndexes has a pattern for it, or for the index of one of its partitions.
-	MatchesPattern bool  `json:"matches_pattern,omitempty"`
-	Bytes          int64 `json:"bytes"`
-	// ScanCount includes apply's lookups unless State is IndexUsed.
-	ScanCount int64 `json:"scans"`
-}
-
-// IndexReport says which indexes a replica's readers use.
-type IndexReport struct {
-	// Since is the time from which scans are counted, for the indexes that existed then.
-	Since time.Time `json:"since"`
-	// Indexes begins with the largest.
-	Indexes []IndexUsage `json:"indexes"`
-	// UnmatchedPatterns are those of IndexOptions.ExcludeIndexes that match no index.
-	UnmatchedPatterns []string `json:"unmatched_patterns,omitempty"`
-}
+var indexStateOrder = []admin.IndexState{admin.IndexRequired, admin.IndexUsed, admin.IndexUncertain, admin.IndexUnused, admin.IndexMissing, admin.IndexExcluded}
 
 // indexStatistics describes an index of the store.
 type indexStatistics struct {
@@ -85,20 +42,20 @@ const indexStatisticsSQL = `
 			WHERE objoid = i.indexrelid AND classoid = 'pg_class'::regclass AND starts_with(description, $1)), '')
 	FROM pg_index i JOIN slipstream.table_state ON store_oid = indrelid, pg_relation_filepath(i.indexrelid) path WHERE is_leaf AND state = 'ready' AND indisvalid`
 
-func (s indexStatistics) getState() IndexState {
+func (s indexStatistics) getState() admin.IndexState {
 	switch {
 	case s.OID == 0:
-		return IndexMissing
+		return admin.IndexMissing
 	case s.ScanCount == 0:
-		return IndexUnused
+		return admin.IndexUnused
 	case s.IsApplyCandidate:
-		return IndexUncertain
+		return admin.IndexUncertain
 	}
-	return IndexUsed
+	return admin.IndexUsed
 }
 
 // ReportIndexes changes the settings of store. It omits the tables that are not replicated.
-func ReportIndexes(ctx context.Context, store *pgx.Conn, excludePatterns []string) (report IndexReport, err error) {
+func ReportIndexes(ctx context.Context, store *pgx.Conn, excludePatterns []string) (report admin.IndexReport, err error) {
 	s := session{store}
 	if err := s.exec(ctx, "%s", script.FormatSettings("SET ", ";")); err != nil {
 		return report, err
@@ -123,22 +80,22 @@ func ReportIndexes(ctx context.Context, store *pgx.Conn, excludePatterns []strin
 	usages, statisticsByOID := indexUsages{}, map[uint32]indexStatistics{}
 	for _, index := range stored {
 		if statisticsByOID[index.OID] = index; index.Statement != "" {
-			usages.add(IndexUsage{Name: index.Statement, IsReplicaOnly: true, State: index.getState(), Bytes: index.Bytes, ScanCount: index.ScanCount})
+			usages.add(admin.IndexUsage{Name: index.Statement, IsReplicaOnly: true, State: index.getState(), Bytes: index.Bytes, ScanCount: index.ScanCount})
 		}
 	}
 	for _, index := range described {
 		statistics, root := statisticsByOID[index.StoreOID], len(index.Names)-1
-		usage := IndexUsage{Name: fmt.Sprintf("%s.%s", index.Schemas[root], index.Names[root]), State: statistics.getState(), Reason: index.Requirement,
+		usage := admin.IndexUsage{Name: fmt.Sprintf("%s.%s", index.Schemas[root], index.Names[root]), State: statistics.getState(), Reason: index.Requirement,
 			MatchesPattern: index.matchesAny(excludePatterns), Bytes: statistics.Bytes, ScanCount: statistics.ScanCount}
 		if index.Requirement != "" {
-			usage.State = IndexRequired
+			usage.State = admin.IndexRequired
 		} else if usage.MatchesPattern && index.StoreOID == 0 {
-			usage.State = IndexExcluded
+			usage.State = admin.IndexExcluded
 		}
 		usages.add(usage)
 	}
-	report.Indexes = slices.AppendSeq([]IndexUsage{}, maps.Values(usages))
-	slices.SortFunc(report.Indexes, func(a, b IndexUsage) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
+	report.Indexes = slices.AppendSeq([]admin.IndexUsage{}, maps.Values(usages))
+	slices.SortFunc(report.Indexes, func(a, b admin.IndexUsage) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
 	for _, pattern := range excludePatterns {
 		if !slices.ContainsFunc(described, func(index describedIndex) bool { return matchLineage(pattern, index.Schemas, index.Names) }) {
 			report.UnmatchedPatterns = append(report.UnmatchedPatterns, pattern)
@@ -148,9 +105,9 @@ func ReportIndexes(ctx context.Context, store *pgx.Conn, excludePatterns []strin
 }
 
 // indexUsages sums the usages that have the same Name.
-type indexUsages map[string]IndexUsage
+type indexUsages map[string]admin.IndexUsage
 
-func (u indexUsages) add(usage IndexUsage) {
+func (u indexUsages) add(usage admin.IndexUsage) {
 	if earlier, exists := u[usage.Name]; exists {
 		if slices.Index(indexStateOrder, earlier.State) < slices.Index(indexStateOrder, usage.State) {
 			usage.State, usage.Reason = earlier.State, earlier.Reason

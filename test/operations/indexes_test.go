@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
 	"slipstream/internal/testsupport"
 )
 
@@ -44,13 +44,13 @@ func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 				WHERE relkind = 'i' AND relnamespace = 'public'::regnamespace AND relname !~ 'pkey|code_key'`) == strings.Join(expected, " ")
 		})
 	}
-	waitForStates := func(expected map[string]schema.IndexState) (report schema.IndexReport) {
+	waitForStates := func(expected map[string]admin.IndexState) (report admin.IndexReport) {
 		t.Helper()
 		pgtest.WaitUntil(t, fmt.Sprint("the report has the states ", expected), func() bool {
 			report = runJSON[struct {
-				Replicas []struct{ Result schema.IndexReport }
+				Replicas []struct{ Result admin.IndexReport }
 			}](t, 0, "indexes", "--admin-url", adminURL).Replicas[0].Result
-			states := map[string]schema.IndexState{}
+			states := map[string]admin.IndexState{}
 			for _, index := range report.Indexes {
 				if name := strings.TrimPrefix(index.Name, "public."); expected[name] != "" {
 					states[name] = index.State
@@ -82,9 +82,9 @@ func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 	pgtest.Exec(t, reader, "SET enable_seqscan = off")
 	pgtest.Exec(t, reader, "SELECT FROM account WHERE region = 7 UNION ALL SELECT FROM entry_2 WHERE code = 150")
 	testsupport.RequireNoError(t, reader.Close(t.Context()))
-	report := waitForStates(map[string]schema.IndexState{
-		"by_region": schema.IndexUsed, "by_code": schema.IndexUsed, "by_balance": schema.IndexUnused, "by_amount": schema.IndexExcluded,
-		"account_email_key": schema.IndexExcluded, "account_pkey": schema.IndexRequired, "account_code_key": schema.IndexRequired,
+	report := waitForStates(map[string]admin.IndexState{
+		"by_region": admin.IndexUsed, "by_code": admin.IndexUsed, "by_balance": admin.IndexUnused, "by_amount": admin.IndexExcluded,
+		"account_email_key": admin.IndexExcluded, "account_pkey": admin.IndexRequired, "account_code_key": admin.IndexRequired,
 	})
 	if !slices.Equal(report.UnmatchedPatterns, []string{"mistyped"}) {
 		t.Errorf("the unmatched patterns are %q, expected only mistyped", report.UnmatchedPatterns)
@@ -110,7 +110,7 @@ func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 	c.ExecPrimary(t, `ALTER INDEX by_balance RENAME TO by_funds; ALTER TABLE account REPLICA IDENTITY USING INDEX account_email_key;
 		UPDATE account SET id = -id WHERE id < 50`)
 	waitForIndexes(0, "account_email_key", "by_funds", "by_region", "own")
-	waitForStates(map[string]schema.IndexState{"account_email_key": schema.IndexRequired, "by_code": schema.IndexExcluded})
+	waitForStates(map[string]admin.IndexState{"account_email_key": admin.IndexRequired, "by_code": admin.IndexExcluded})
 
 	writeConfig(`exclude-index = ["entry_*"]`)
 	waitForIndexes(0, "account_email_key", "by_funds", "by_region")
