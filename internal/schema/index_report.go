@@ -95,7 +95,9 @@ func ReportIndexes(ctx context.Context, store *pgx.Conn, excludePatterns []strin
 		usages.add(usage)
 	}
 	report.Indexes = slices.AppendSeq([]admin.IndexUsage{}, maps.Values(usages))
-	slices.SortFunc(report.Indexes, func(a, b admin.IndexUsage) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(report.Indexes, func(a, b admin.IndexUsage) int {
+		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Name, b.Name))
+	})
 	for _, pattern := range excludePatterns {
 		if !slices.ContainsFunc(described, func(index describedIndex) bool { return matchLineage(pattern, index.Schemas, index.Names) }) {
 			report.UnmatchedPatterns = append(report.UnmatchedPatterns, pattern)
