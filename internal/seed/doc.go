@@ -16,8 +16,8 @@
 //     In a seed, "the table" is the result of its merge with its side tables (merge.go).
 //  3. A table without a usable key cannot be repaired. It keeps its snapshot to its end, and starts again after a crash if it was written.
 //  4. A record's sums are those of the source's values of exactly the rows in the table and its side table.
-//  5. Rows and record change in one transaction, except under a frozenWriter. There the record follows a checkpoint, and has the
-//     lengths of the files. No page within those lengths is written again, and restoreFiles removes the others before any is read.
+//  5. Rows and record change in one transaction, except under a heap.Writer. There the record follows a sync of the files, and has
+//     their lengths. No page within those lengths is written again, and restoreFiles removes the others before any is read.
 //     No write through the WAL touches such a table before the commit of a record without lengths.
 //
 // # Between the tables of a seed

@@ -21,8 +21,7 @@ const flushWALSQL = "SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_m
 // finishTables indexes and analyzes each copied table. It then freezes the tables, so that the first readers set no
 // hint bits and index-only scans work at once. That comes last, because an older snapshot or a later commit can keep rows from being frozen.
 func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
-	// Concurrent index builds share one scan of their table, so even a machine with fewer cores runs them together.
-	pool := newStorePool(maxStepWorkers, l.connectStore)
+	pool := newStorePool(countConcurrentSteps(), l.connectStore)
 	defer pool.close()
 	tables, err := l.indexTables(ctx, pool, copied)
 	if err == nil {
@@ -36,7 +35,7 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxStepWorkers)
+	group.SetLimit(countConcurrentSteps())
 	for _, table := range tables {
 		group.Go(func() (err error) {
 			if table.hasRows() {
@@ -54,7 +53,7 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 // indexTables returns the tables that it has received.
 func (l *loader) indexTables(ctx context.Context, pool *storePool, copied <-chan *tableLoad) (tables []*tableLoad, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxStepWorkers)
+	group.SetLimit(countConcurrentSteps())
 	for {
 		select {
 		case table, isOpen := <-copied:

@@ -23,12 +23,12 @@ import (
 	"slipstream/internal/scheduling"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/seed/heap"
 	"slipstream/internal/seed/scan"
 )
 
 const (
 	maxCopyWorkers = 8
-	maxStepWorkers = 4
 	// workersPerRange is the number of copy workers for each Config.RangeBytes of data.
 	workersPerRange = 4
 	// tablesPerReader is the number of tables for which describeTables opens another connection.
@@ -82,8 +82,8 @@ type tableLoad struct {
 	isRecordedByRange bool
 	// isResumed is set if the table has rows of an earlier snapshot, and writesSideTable during its repair in a seed.
 	isResumed, writesSideTable bool
-	// hasLaterPieces and hasDeferredChecks are set by finishCopy.
-	hasLaterPieces, hasDeferredChecks bool
+	// hasDeferredChecks is set by finishCopy.
+	hasDeferredChecks bool
 	// hasBegun is set once a worker has taken a range, and isPaused if ranges are left for the next snapshot.
 	hasBegun, isPaused bool
 	remainingRanges    atomic.Int64
@@ -99,7 +99,7 @@ type tableLoad struct {
 	// fieldSum is the total of the fieldHashers of those ranges.
 	fieldSum atomic.Uint64
 	// frozen is nil if each range commits by itself.
-	frozen *frozenWriter
+	frozen *heap.Writer
 	// needsRetry is set if the copy has to start again, and hasRejectedRange if the reason is a row that needs copyRange's special treatment.
 	needsRetry, hasRejectedRange atomic.Bool
 	// hasFailedRange is set after an error that ends the loader.
@@ -377,7 +377,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 		totalBytes += load.Statistics.TotalBytes
 		load.remainingRanges.Store(int64(len(missing)))
 		if load.frozen != nil {
-			defer load.frozen.close()
+			defer load.frozen.Close()
 		}
 		for _, blocks := range missing {
 			queue.tasks = append(queue.tasks, rangeTask{table: load, blocks: blocks})
@@ -418,7 +418,7 @@ func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied cha
 				return err
 			}
 			crashpoint.Pass(crashpoint.AfterRange)
-			if err := l.endPieceIfDue(ctx, table); err != nil {
+			if err := l.endPieceIfDue(table); err != nil {
 				return err
 			}
 			if table.remainingRanges.Add(-1) == 0 {
@@ -433,26 +433,18 @@ func (l *loader) runCopyWorker(ctx context.Context, queue *taskQueue, copied cha
 
 // finishCopy follows the last range of a table.
 func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
-	table.hasLaterPieces = table.frozen != nil && table.frozen.hasRows
-	if table.needsRetry.Load() {
-		table.frozen.close()
-		return nil
-	}
 	if table.frozen != nil {
-		err := l.runUnlessChanged(table, func() error { return table.frozen.endPiece(ctx, func(*pgx.Conn) error { return nil }) })
-		if table.frozen.close(); err != nil {
-			return fmt.Errorf("commit the rows of table %s: %w", table.QualifiedName(), err)
-		}
+		table.frozen.Close()
+	}
+	if table.needsRetry.Load() {
+		return nil
 	}
 	table.hasDeferredChecks = l.canDeferChecks(table)
 	if err := l.runUnlessChanged(table, func() error {
 		if err := l.refuseChangedValue(ctx, store, table); err != nil || table.hasDeferredChecks {
 			return err
 		}
-		if err := l.mergeSideTables(ctx, store, table); err != nil {
-			return err
-		}
-		return l.checkGeneratedValues(ctx, store, table)
+		return l.completeRows(ctx, store, table)
 	}); err != nil {
 		return err
 	}
@@ -472,7 +464,7 @@ func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx
 // recordCopy follows the last check of a table.
 func (l *loader) recordCopy(table *tableLoad) {
 	record := table.newRecord(stageCopied)
-	record.needsCheckpoint = table.hasLaterPieces
+	record.isSynchronous = table.isResumed || len(table.Ranges) > 1
 	l.recorder.add(record)
 }
 
@@ -518,10 +510,8 @@ func (l *loader) writeRange(ctx context.Context, reader *scan.Reader, store *pgx
 	if err == nil {
 		table.addWritten(task.blocks, sums)
 	} else if errors.Is(err, errViolatedModifier) {
-		// A frozenWriter cannot roll back a single range.
-		if table.hasViolatedModifier.Store(true); table.frozen == nil {
-			return l.writeRange(ctx, reader, store, task, copyRows)
-		}
+		table.hasViolatedModifier.Store(true)
+		return l.writeRange(ctx, reader, store, task, copyRows)
 	}
 	return err
 }
@@ -533,12 +523,11 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{}) || errors.Is(err, errViolatedModifier)) {
+	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{}) || errors.Is(err, heap.ErrUnsupported)) {
+		l.config.Logger.Info("a table is copied again, through the store's WAL", "table", table.FormatName(), "reason", err)
 		task.table.hasRejectedRange.Store(true)
 		task.table.needsRetry.Store(true)
 		return nil
-	} else if errors.Is(err, errLoadAborted) {
-		return nil // The range whose failure has closed the writer gives up the table, restarts it or ends the loader.
 	}
 	if pgclient.IsOversizedRow(err) {
 		err = l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) {
@@ -653,12 +642,8 @@ type rowCopier func(ctx context.Context, input io.Reader, target string, isBinar
 
 func newRowCopier(store *pgx.Conn) rowCopier {
 	return func(ctx context.Context, input io.Reader, target string, isBinary bool) (pgconn.CommandTag, error) {
-		return store.PgConn().CopyFrom(ctx, input, formatCopyFrom(target, isBinary))
+		return store.PgConn().CopyFrom(ctx, input, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(isBinary))
 	}
-}
-
-func formatCopyFrom(target string, isBinary bool, otherOptions ...string) string {
-	return "COPY " + target + " FROM STDIN " + scan.FormatCopyOptions(isBinary, otherOptions...)
 }
 
 // transferRows copies selectList of the task's rows to target, and writes each row to observers.

@@ -61,7 +61,7 @@ func (l *loader) mergeSideTables(ctx context.Context, store *pgx.Conn, table *ta
 	}
 	// The merge writes through the WAL, so the files must not be shortened any more.
 	record := table.newRecord(stagePartial)
-	record.needsCheckpoint = true
+	record.isSynchronous = true
 	l.recorder.add(record)
 	if err := l.recorder.flush(ctx); err != nil {
 		return err
@@ -91,12 +91,20 @@ func (l *loader) canDeferChecks(table *tableLoad) bool {
 	return table.isResumed && !l.isLive && (!l.checksModifiers(table) || table.fieldSum.Load() != 0)
 }
 
-// completeTable precedes the index builds of a table for which canDeferChecks holds.
-func (l *loader) completeTable(ctx context.Context, store *pgx.Conn, table *tableLoad) error {
+// completeRows follows the table's last range.
+func (l *loader) completeRows(ctx context.Context, store *pgx.Conn, table *tableLoad) error {
+	if err := table.finishFiles(ctx, store); err != nil {
+		return err
+	}
 	if err := l.mergeSideTables(ctx, store, table); err != nil {
 		return err
 	}
-	if err := l.checkGeneratedValues(ctx, store, table); err != nil {
+	return l.checkGeneratedValues(ctx, store, table)
+}
+
+// completeTable precedes the index builds of a table for which canDeferChecks holds.
+func (l *loader) completeTable(ctx context.Context, store *pgx.Conn, table *tableLoad) error {
+	if err := l.completeRows(ctx, store, table); err != nil {
 		return err
 	}
 	if receivedSum := table.fieldSum.Load(); receivedSum != 0 {

@@ -7,8 +7,8 @@ import (
 
 const (
 	pipeBlockBytes = 256 << 10
-	// pipeBlockCount lets a whole range be read while the table's writer is busy with other ranges.
-	pipeBlockCount = 64
+	// pipeBlockCount lets the source continue while the store's session starts or writes a batch.
+	pipeBlockCount = 16
 )
 
 var pipeBlockPool = sync.Pool{New: func() any { return new([pipeBlockBytes]byte) }}

@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/seed/heap"
 	"slipstream/internal/seed/scan"
 )
 
@@ -41,10 +42,10 @@ type copyRecord struct {
 	Source, SourceVersion string
 	Blocks                rangeset.Set[int64]
 	Sums                  checkSums
-	// FileEnds are set while a frozenWriter may have written beyond them.
-	FileEnds []fileEnd
-	// needsCheckpoint is set if some of the rows are neither in the WAL nor on disk.
-	needsCheckpoint bool
+	// FileEnds are set while a heap.Writer may have written beyond them.
+	FileEnds []heap.FileEnd
+	// isSynchronous is set for a record that saves enough work to be made durable at once.
+	isSynchronous bool
 }
 
 // isRecordValidSQL is a condition on the rows p of copy_progress and s of table_state.

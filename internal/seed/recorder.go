@@ -56,8 +56,8 @@ func (r *recorder) add(record copyRecord) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	record.needsCheckpoint = record.needsCheckpoint || r.pending[record.Table].needsCheckpoint
-	if r.pending[record.Table] = record; record.needsCheckpoint {
+	record.isSynchronous = record.isSynchronous || r.pending[record.Table].isSynchronous
+	if r.pending[record.Table] = record; record.isSynchronous {
 		notify.Wake(r.pieceEnds)
 	}
 }
@@ -107,7 +107,7 @@ func (r *recorder) flushIfUsed(ctx context.Context) error {
 	return r.flush(ctx)
 }
 
-// flush commits the records that were added before the call. One that needs no checkpoint becomes durable like its rows, in the order of the WAL.
+// flush commits the records that were added before the call. One that is not synchronous becomes durable like its rows, in the order of the WAL.
 func (r *recorder) flush(ctx context.Context) error {
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
@@ -123,22 +123,18 @@ func (r *recorder) flush(ctx context.Context) error {
 	}
 	return r.useStore(ctx, func(store *pgx.Conn) error {
 		var batch pgx.Batch
-		var flushSQL string
-		if !r.isSaved {
-			flushSQL = flushWALSQL
-		}
+		isSynchronous := !r.isSaved
 		for _, record := range records {
-			if record.queueSave(&batch); record.needsCheckpoint {
-				flushSQL = "CHECKPOINT"
-			}
+			record.queueSave(&batch)
+			isSynchronous = isSynchronous || record.isSynchronous
 		}
-		if flushSQL != "" {
-			if _, err := store.Exec(ctx, flushSQL); err != nil {
-				return fmt.Errorf("write the copied rows to disk: %w", err)
-			}
+		if isSynchronous {
 			batch.Queue("SET LOCAL synchronous_commit = on")
 		}
 		if !r.isSaved {
+			if _, err := store.Exec(ctx, flushWALSQL); err != nil {
+				return fmt.Errorf("write the copied rows to disk: %w", err)
+			}
 			if err := r.saveState(ctx, r.snapshot); err != nil {
 				return err
 			}

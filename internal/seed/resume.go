@@ -69,8 +69,10 @@ func (t *tableLoad) newRecord(recorded stage) copyRecord {
 
 // storedTable is what an earlier attempt of a seed has left of a table.
 type storedTable struct {
-	ID         change.TableID
-	HeapBytes  int64
+	ID        change.TableID
+	HeapBytes int64
+	// HasFiles is set if the table or its TOAST table has a page.
+	HasFiles   bool
 	IndexNames []string
 }
 
@@ -89,7 +91,9 @@ func (l *loader) loadEarlierWork(ctx context.Context, store *pgx.Conn, ids []cha
 		return work, err
 	}
 	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[storedTable], `
-		SELECT id::bigint, pg_relation_size(store_oid), ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = store_oid)
+		SELECT id::bigint, pg_relation_size(store_oid),
+			pg_relation_size(store_oid) + coalesce((SELECT pg_relation_size(reltoastrelid) FROM pg_class WHERE oid = store_oid), 0) > 0,
+			ARRAY(SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = store_oid)
 		FROM slipstream.table_state WHERE id = ANY ($1)`, ids)
 	work.tables = make(map[change.TableID]storedTable, len(tables))
 	for _, table := range tables {
@@ -134,7 +138,7 @@ func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *table
 		if err != nil {
 			l.config.Logger.Warn("the copy of a table starts again", "table", table.FormatName(), "reason", err)
 		}
-		return l.startTable(ctx, store, table, l.isLive || stored.HeapBytes > 0)
+		return l.startTable(ctx, store, table, l.isLive || stored.HasFiles)
 	})
 }
 
@@ -148,11 +152,10 @@ func (l *loader) setStorageOptions(ctx context.Context, target copyTarget, table
 // startTable discards all that has been copied.
 func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLoad, mayHaveRows bool) error {
 	table.position, table.copiedBlocks, table.isRecordedByRange = l.snapshot.Position, nil, l.isLive && table.sourceVersion != ""
-	table.isResumed = false
+	table.isResumed, table.frozen = false, nil
 	table.generatedSum.Store(0)
 	table.fieldSum.Store(0)
-	l.openFrozenWriter(table, false)
-	return l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
+	err := l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
 		if mayHaveRows {
 			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
 			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
@@ -174,6 +177,10 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 		}
 		return table.newRecord(stagePartial).save(ctx, target.conn)
 	})
+	if err != nil || !l.canFreeze(table) {
+		return err
+	}
+	return l.openFrozenWriter(ctx, store, table)
 }
 
 func (l *loader) continueTable(ctx context.Context, store *pgx.Conn, table *tableLoad, record copyRecord) error {
@@ -184,17 +191,11 @@ func (l *loader) continueTable(ctx context.Context, store *pgx.Conn, table *tabl
 		return err
 	}
 	if len(record.FileEnds) > 0 {
-		l.openFrozenWriter(table, true)
+		if err := l.openFrozenWriter(ctx, store, table); err != nil {
+			return err
+		}
 	}
 	return l.writeTable(ctx, store, table.Table, func(target copyTarget) error { return l.setStorageOptions(ctx, target, table) })
-}
-
-func (l *loader) openFrozenWriter(table *tableLoad, hasRows bool) {
-	_, isBinary := table.FormatSelectList()
-	table.frozen, table.pieceStart = nil, time.Time{}
-	if !l.isLive && !table.hasRejectedRange.Load() && (hasRows || table.Statistics.TotalBytes >= min(minFrozenBytes, l.config.RangeBytes)) && (isBinary || !slices.Contains(table.HasInexactText, true)) {
-		table.frozen = &frozenWriter{connect: l.connectStore, tableName: table.QualifiedName(), storeOID: table.StoreOID, hasRows: hasRows}
-	}
 }
 
 // canPause reports whether the table's copy can continue on another snapshot, whatever rows are written meanwhile.
@@ -203,7 +204,7 @@ func (t *tableLoad) canPause() bool {
 }
 
 // endPieceIfDue follows a range, and waits for the table's other running ranges.
-func (l *loader) endPieceIfDue(ctx context.Context, table *tableLoad) error {
+func (l *loader) endPieceIfDue(table *tableLoad) error {
 	if table.frozen == nil || l.recorder == nil || table.sourceVersion == "" {
 		return nil
 	}
@@ -219,42 +220,32 @@ func (l *loader) endPieceIfDue(ctx context.Context, table *tableLoad) error {
 	if !isDue {
 		return nil
 	}
-	return l.endPiece(ctx, table)
+	return l.endPiece(table)
 }
 
-// endPiece records a table that has a frozenWriter, unless its files can have rows that its blocks and sums lack.
-func (l *loader) endPiece(ctx context.Context, table *tableLoad) error {
+// endPiece records a table that has a heap.Writer, unless its files can have rows that its blocks and sums lack.
+func (l *loader) endPiece(table *tableLoad) error {
 	table.pieceMutex.Lock()
 	defer table.pieceMutex.Unlock()
 	if table.hasFailedRange.Load() || table.isChanged.Load() || table.needsRetry.Load() || table.valueRefusal.Load() != nil {
 		return nil
 	}
-	record := table.newRecord(stagePartial)
-	err := table.frozen.endPiece(ctx, func(conn *pgx.Conn) error {
-		files, err := openStoreFiles(ctx, conn, l.config.DataDirectory)
-		if err != nil {
-			return err
-		}
-		if record.FileEnds, err = measureFileEnds(ctx, conn, table.StoreOID); err != nil {
-			return err
-		}
-		return files.seal(record.FileEnds)
-	})
+	ends, err := table.frozen.Sync()
 	if err != nil {
 		table.hasFailedRange.Store(true)
-		return fmt.Errorf("end a piece of table %s: %w", table.QualifiedName(), err)
-	} else if record.FileEnds != nil {
-		record.needsCheckpoint = true
-		l.recorder.add(record)
+		return fmt.Errorf("write table %s to disk: %w", table.QualifiedName(), err)
 	}
+	record := table.newRecord(stagePartial)
+	record.FileEnds, record.isSynchronous = ends, true
+	l.recorder.add(record)
 	return nil
 }
 
 // pauseTable leaves the missing ranges of a table to the next snapshot.
 func (l *loader) pauseTable(ctx context.Context, table *tableLoad, copied chan<- *tableLoad) error {
-	if table.frozen != nil {
-		err := l.endPiece(ctx, table)
-		if table.frozen.close(); err != nil {
+	if table.frozen != nil && table.hasBegun {
+		err := l.endPiece(table)
+		if table.frozen.Close(); err != nil {
 			return err
 		}
 	}

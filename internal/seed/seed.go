@@ -26,7 +26,7 @@ const maxPeerFailures = 2
 // DefaultMaxSnapshotAge is that of Config.MaxSnapshotAge.
 const DefaultMaxSnapshotAge = 5 * time.Minute
 
-// maxRecordInterval, together with the time of a checkpoint, bounds the work that a crash costs a seed.
+// maxRecordInterval bounds the work that a crash costs a seed.
 const maxRecordInterval = 4 * time.Second
 
 // maxRefusalCheckCount is the number of attempts of a seed that schema.CheckRefusals can end. Frequent DDL would otherwise end all.
@@ -60,7 +60,7 @@ type Config struct {
 	// SaveState, if set with VisitChanges, makes Run resumable. It returns once the log is known to continue the latest
 	// snapshot of AdmitSnapshot and the State of the previous call, and state is durable.
 	SaveState func(ctx context.Context, state State) error
-	// DataDirectory is the store's, and is required with SaveState.
+	// DataDirectory is the store's, and is required by Run.
 	DataDirectory string
 	// MeasureFreeSpace, if set, returns the bytes that the store can still write.
 	MeasureFreeSpace func() int64
@@ -416,17 +416,16 @@ func analyzeParents(ctx context.Context, store *pgx.Conn) error {
 	return err
 }
 
-// storeSettingsSQL makes a session fire no trigger, and build indexes in parallel.
+// storeSettingsSQL makes a session fire no trigger.
 const storeSettingsSQL = scan.FormatSettingsSQL + `
-SET session_replication_role = replica; SET synchronous_commit = off;
-SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 4`
+SET session_replication_role = replica; SET synchronous_commit = off;`
 
 func connectStore(ctx context.Context, config Config, database string) (*pgx.Conn, error) {
 	store, err := config.ConnectStore(ctx, database)
 	if err != nil {
 		return nil, fmt.Errorf("connect to database %q of the store: %w", database, err)
 	}
-	if _, err := store.Exec(ctx, storeSettingsSQL); err != nil {
+	if _, err := store.Exec(ctx, storeSettingsSQL+formatIndexSettings()); err != nil {
 		primary.Close(store)
 		return nil, fmt.Errorf("configure a store session: %w", err)
 	}

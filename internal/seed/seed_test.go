@@ -53,7 +53,7 @@ func newFixture(t *testing.T, sql string, settings map[string]string, initdbArgu
 		t.Fatal(err)
 	}
 	f.config = Config{
-		PrimaryDSN: f.primary.TCPDSN(), Progress: &Progress{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		PrimaryDSN: f.primary.TCPDSN(), DataDirectory: f.store.DataDirectory(), Progress: &Progress{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		ConnectStore: func(ctx context.Context, database string) (*pgx.Conn, error) {
 			return store.ConnectSuperuser(ctx, f.store, database, nil)
 		},

@@ -87,7 +87,7 @@ func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Ta
 	})
 }
 
-// writeAtomically is writeTable, in a transaction unless a frozenWriter has the rows. They commit together with their checks and the table's record.
+// writeAtomically is writeTable, in a transaction unless a heap.Writer has the rows. They commit together with their checks and the table's record.
 func (l *loader) writeAtomically(ctx context.Context, store *pgx.Conn, table *tableLoad, write func(copyTarget) error) error {
 	if l.isLive || table.frozen != nil {
 		return l.writeTable(ctx, store, table.Table, write)

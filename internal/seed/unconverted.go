@@ -16,9 +16,8 @@ import (
 	"slipstream/internal/store/typemod"
 )
 
-// COPY applies a column's type modifier, which the source's values can violate: see package typemod. So a transaction that has a table
-// to itself removes the modifiers while it copies. Other ranges go through such a temporary table once one of them has had such a value.
-// A partition keeps its modifiers, because the check of its constraint fails if they differ from its parent's.
+// COPY applies a column's type modifier, which the source's values can violate: see package typemod. The temporary tables of a heap.Writer
+// have no modifiers. Other ranges go through such a table once one of them has had such a value.
 
 // errViolatedModifier means that COPY has converted a value of the range, or could do so undetected. The range has to be rolled back and copied again.
 var errViolatedModifier = errors.New("a value violates the type modifier of its column")
@@ -26,12 +25,11 @@ var errViolatedModifier = errors.New("a value violates the type modifier of its 
 const removeModifiersSQL = `
 WITH removed AS (
 	UPDATE pg_attribute a SET atttypmod = -1 FROM pg_attribute earlier
-	WHERE earlier.attrelid = $1::text::regclass AND earlier.atttypmod >= 0 AND earlier.attgenerated = '' AND a.attrelid = earlier.attrelid AND a.attnum = earlier.attnum
-		AND NOT (SELECT relispartition FROM pg_class WHERE oid = earlier.attrelid)
+	WHERE earlier.attrelid = $1::text::regclass AND earlier.atttypmod >= 0 AND a.attrelid = earlier.attrelid AND a.attnum = earlier.attnum
 	RETURNING format('UPDATE pg_attribute SET atttypmod = %s WHERE attrelid = %s AND attnum = %s;', earlier.atttypmod, a.attrelid, a.attnum) AS statement)
 SELECT coalesce(string_agg(statement, ''), '') FROM removed`
 
-// removeModifiers returns the statements that restore them, which the same transaction has to run. Generated columns and partitions keep theirs.
+// removeModifiers returns the statements that restore them, which the same transaction has to run.
 func removeModifiers(ctx context.Context, conn *pgx.Conn, tableName string) (restoreSQL string, _ error) {
 	return pgclient.QueryValue[string](ctx, conn, removeModifiersSQL, tableName)
 }
@@ -90,18 +88,9 @@ func (s *fieldSplitter) splitRow(row []byte, fieldCount int) []change.Value {
 func (t copyTarget) chooseRowCopier(ctx context.Context, table *tableLoad, isBinary bool) (rowCopier, *violationDetector, error) {
 	copyRows, detector := newRowCopier(t.conn), &violationDetector{}
 	if table.frozen != nil {
-		copyRows = table.frozen.copyRows
-	}
-	if !slices.Contains(table.HasModifier, true) {
+		return table.copyFrozenRows, detector, nil
+	} else if !slices.Contains(table.HasModifier, true) {
 		return copyRows, detector, nil
-	}
-	if table.frozen != nil {
-		isPartition, err := pgclient.QueryValue[bool](ctx, t.conn, "SELECT relispartition FROM pg_class WHERE oid = $1", t.StoreOID)
-		if err != nil || !isPartition {
-			return copyRows, detector, err
-		} else if !isBinary {
-			return nil, nil, errViolatedModifier
-		}
 	} else if !isBinary || table.hasViolatedModifier.Load() {
 		return t.stageRows, detector, nil
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -127,12 +126,11 @@ func (r *Reader) prepareCopySource(ctx context.Context, table *Table, blocks Blo
 }
 
 // FormatCopyOptions returns the option list of a COPY statement.
-func FormatCopyOptions(isBinary bool, otherOptions ...string) string {
-	format := "FORMAT text"
+func FormatCopyOptions(isBinary bool) string {
 	if isBinary {
-		format = "FORMAT binary"
+		return "(FORMAT binary)"
 	}
-	return "(" + strings.Join(append([]string{format}, otherOptions...), ", ") + ")"
+	return "(FORMAT text)"
 }
 
 // runAndUnlock runs read, checks that the table's present definition is still the snapshot's, and

@@ -67,7 +67,15 @@ func IsPageValid(page *[PageBytes]byte, pageNumber uint32) bool {
 	if IsPageNew(page) {
 		return true
 	}
-	expected := binary.NativeEndian.Uint16(page[checksumOffset:])
+	stored := [2]byte(page[checksumOffset:])
+	SetPageChecksum(page, pageNumber)
+	isValid := [2]byte(page[checksumOffset:]) == stored
+	copy(page[checksumOffset:], stored[:])
+	return isValid
+}
+
+// SetPageChecksum computes the checksum of a page that is not new.
+func SetPageChecksum(page *[PageBytes]byte, pageNumber uint32) {
 	binary.NativeEndian.PutUint16(page[checksumOffset:], 0)
 	combined := pageNumber
 	// Four hashes at a time stay in registers.
@@ -82,6 +90,5 @@ func IsPageValid(page *[PageBytes]byte, pageNumber uint32) bool {
 			combined ^= mixChecksum(mixChecksum(hash, 0), 0)
 		}
 	}
-	binary.NativeEndian.PutUint16(page[checksumOffset:], expected)
-	return uint16(combined%65535+1) == expected
+	binary.NativeEndian.PutUint16(page[checksumOffset:], uint16(combined%65535+1))
 }
