@@ -20,7 +20,6 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
 	"slipstream/internal/rangeset"
-	"slipstream/internal/scheduling"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/heap"
@@ -28,7 +27,6 @@ import (
 )
 
 const (
-	maxCopyWorkers = 8
 	// workersPerRange is the number of copy workers for each Config.RangeBytes of data.
 	workersPerRange = 4
 	// tablesPerReader is the number of tables for which describeTables opens another connection.
@@ -384,7 +382,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 		}
 	}
 	group, workerCtx := errgroup.WithContext(ctx)
-	for range min(len(queue.tasks), maxCopyWorkers, scheduling.GetCount(), int(totalBytes*workersPerRange/l.config.RangeBytes)+1) {
+	for range min(len(queue.tasks), l.countCopyWorkers(), int(totalBytes*workersPerRange/l.config.RangeBytes)+1) {
 		group.Go(func() error { return l.runCopyWorker(workerCtx, &queue, copied) })
 	}
 	err := group.Wait()

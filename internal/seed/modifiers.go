@@ -17,7 +17,7 @@ import (
 )
 
 // The store's input functions convert a value that violates the type modifier of a domain or of an attribute: see package typemod.
-// So a copy compares the bytes that the store sends for each column with a modifier with those that it has received.
+// So a copy compares the bytes that the store sends for each such column with those that it has received.
 // Bytes also differ in the OIDs inside a container, and after a copy as text. Only then do both servers hash the values' text.
 
 const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_type " +
@@ -45,14 +45,14 @@ func (h *fieldHasher) Write(row []byte) (int, error) {
 
 // newFieldHasher hashes nothing unless the rows are binary and can have values that a modifier changes. A peer's have passed its own.
 func (l *loader) newFieldHasher(table *tableLoad, isBinary bool) *fieldHasher {
-	if !isBinary || !l.isFromPrimary || !slices.Contains(table.HasModifier, true) {
+	if !isBinary || !l.isFromPrimary || !slices.Contains(table.NeedsReadBack, true) {
 		return &fieldHasher{}
 	}
-	return &fieldHasher{isHashed: table.HasModifier}
+	return &fieldHasher{isHashed: table.NeedsReadBack}
 }
 
 func (l *loader) checksModifiers(table *tableLoad) bool {
-	return l.isFromPrimary && table.Statistics.HeapBytes > 0 && slices.Contains(table.HasModifier, true)
+	return l.isFromPrimary && table.Statistics.HeapBytes > 0 && slices.Contains(table.NeedsReadBack, true)
 }
 
 // checkModifiedValues refuses a completely copied table of which the store has converted a value.
@@ -66,7 +66,7 @@ func (l *loader) checkModifiedValues(ctx context.Context, reader *scan.Reader, s
 		}
 	}
 	for index, name := range table.Columns {
-		if !table.HasModifier[index] {
+		if !table.NeedsReadBack[index] {
 			continue
 		}
 		isEqual, err := l.compareColumnText(ctx, reader, store, table, index)
@@ -93,10 +93,10 @@ func (l *loader) hashStoredFields(ctx context.Context, store *pgx.Conn, table *t
 	return sum, nil
 }
 
-// listModifiedColumns returns the quoted names of the columns that have a modifier.
+// listModifiedColumns returns the quoted names of the columns with NeedsReadBack.
 func (t copyTarget) listModifiedColumns(table *tableLoad) (names []string) {
-	for index, hasModifier := range table.HasModifier {
-		if hasModifier {
+	for index, needsReadBack := range table.NeedsReadBack {
+		if needsReadBack {
 			names = append(names, sqltext.QuoteIdentifier(t.Columns[index]))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	maxCopyWorkers = 8
 	// Concurrent index builds share one scan of their table, so even a machine with fewer cores runs minStepCount of them together.
 	minStepCount, maxStepCount = 4, 8
 	coresPerStep               = 4
@@ -18,6 +19,14 @@ const (
 	sortMemoryDivisor                  = 8
 	minSortMebibytes, maxSortMebibytes = 64, 1024
 )
+
+// countCopyWorkers gives a seed more workers than cores, because each also waits for the source and for the disk.
+func (l *loader) countCopyWorkers() int {
+	if l.isLive {
+		return min(scheduling.GetCount(), maxCopyWorkers)
+	}
+	return min(2*scheduling.GetCount(), maxCopyWorkers)
+}
 
 // countConcurrentSteps returns the number of index builds or vacuums that run at a time.
 func countConcurrentSteps() int {

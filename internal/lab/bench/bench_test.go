@@ -110,13 +110,16 @@ func TestScenariosReportTheirFigures(t *testing.T) {
 		"reads":             {1, []string{"point_percent_of_store_socket", "fetch_percent_of_primary_tcp", "min_lsn_p99_ms"}},
 		routerFaultScenario: {2, []string{"router_reads_per_s", "router_max_ms", "pgbouncer_reads_per_s", "pgbouncer_bookings_per_s"}},
 		routerCostScenario:  {2, []string{"router_1_threads_per_s", "router_4_threads_per_s", "pgbouncer_per_s", "own_write_p99_ms"}},
-		"seeding":           {3, []string{"subscription_s", "seed_from_primary_s", "seed_from_replica_s"}},
+		"seeding":           {2, []string{"base_backup_s", "seed_s", "seed_gib", "seed_go_peak_mib", "subscription_s"}},
 		"cloning":           {2, []string{"base_backup_s", "clone_s", "peer_max_staleness_s"}},
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			var observer Observer
 			options := newSmallOptions(t, scenario)
+			if scenario == "seeding" {
+				options.Peers = []string{SystemLogical}
+			}
 			if options.RouterCount > 0 {
 				for _, program := range []string{"haproxy", "pgbouncer"} {
 					if _, err := findProgram(program); err != nil {

@@ -32,18 +32,11 @@ func (r *run) measureCloning() error {
 }
 
 func (r *run) timeBaseBackup(ctx context.Context) error {
-	standby, err := r.addPeerTarget(ctx, SystemStandby, 0)
+	startTime := time.Now()
+	standby, err := r.timeNewPeer(ctx, SystemStandby, "standby")
 	if err != nil {
 		return err
 	}
-	startTime := time.Now()
-	if err := r.startPeer(ctx, standby); err != nil {
-		return err
-	}
-	if err := r.waitUntilCaughtUp(ctx, setUpTimeout, standby); err != nil {
-		return err
-	}
-	r.addFigure("standby_s", time.Since(startTime).Seconds())
 	backupEnd, err := workload.QueryValue[time.Time](ctx, standby.dsn, "SELECT pg_postmaster_start_time()")
 	if err != nil {
 		return err
@@ -70,22 +63,12 @@ func (r *run) timeClone(ctx context.Context) error {
 		}
 		return nil
 	})
-	startTime := time.Now()
-	node, err := r.cluster.AddReplica()
-	if err == nil {
-		err = node.WaitUntilReady(ctx)
-	}
-	if err == nil {
-		err = r.waitUntilCaughtUp(ctx, setUpTimeout, r.addReplicaTarget(node))
-	}
-	duration := time.Since(startTime)
+	node, err := r.timeNewReplica(ctx, "clone")
 	if err = errors.Join(err, stopSampling()); err != nil {
 		return err
 	} else if !strings.Contains(cluster.ReadLogTail(node.LogPath(), 1<<20), "received_bytes=") {
 		return errors.New("the replica has not cloned its peer; its log has the reason")
 	}
-	r.addFigure("clone_s", duration.Seconds())
-	r.addFigure("clone_gib", float64(datadir.MeasureSize(filepath.Join(node.StoreDirectory(), "data", "base")))/(1<<30))
 	r.addFigure("peer_max_staleness_s", maxStaleness)
 	return nil
 }

@@ -90,7 +90,7 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 	} else if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
 		return fmt.Errorf("--data-dir %s is not empty: each run needs new data", options.Directory)
 	}
-	if options.ReplicaCount == 0 && len(options.Peers) > 0 {
+	if options.ReplicaCount == 0 && len(options.Peers) > 0 && options.Scenario != "seeding" {
 		options.RelayCount = 0
 	}
 	primarySettings := map[string]string{"max_slot_wal_keep_size": fmt.Sprintf("%dMB", 16<<10+options.Dataset.ShipmentCount*walBytesPerRow>>20)}

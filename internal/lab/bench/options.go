@@ -172,7 +172,7 @@ var Scenarios = []Scenario{
 	{routerCostScenario, "point queries through a router and through PgBouncer, and 19,000 idle clients", func(o *Options) {
 		o.RouterCount, o.IdleClientCount, o.ClientCount, o.Dataset.ShipmentCount = 1, 19_000, 48, 1_000_000
 	}, (*run).measureRouterCost},
-	{"seeding", "seeding 20M rows at 10,000 bookings/s against a subscription's initial copy", func(o *Options) {
+	{"seeding", "seeding 20M rows at 10,000 bookings/s against a standby from pg_basebackup", func(o *Options) {
 		o.ReplicaCount, o.BookingRate, o.Dataset.ShipmentCount = 0, 10_000, 20_000_000
 	}, (*run).measureSeeding},
 	{"cloning", "a clone of a replica with 20M rows at 10,000 bookings/s against a standby from pg_basebackup", func(o *Options) {
@@ -241,7 +241,8 @@ func (o Options) validate() error {
 	require(o.Scenario != routerFaultScenario || o.ReadRate > 0, "--read-rate is %g, but must be positive", o.ReadRate)
 	require(o.Scenario != routerCostScenario || o.IdleClientCount > 0, "--idle-clients is %d, but must be positive", o.IdleClientCount)
 	controlsNodes := hasRouter || slices.Contains([]string{"drain", "reads", "seeding", "cloning"}, o.Scenario)
-	require(!controlsNodes || len(o.Peers) == 0, "scenario %s takes no --peers", o.Scenario)
+	require(!controlsNodes || len(o.Peers) == 0 || o.Scenario == "seeding", "scenario %s takes no --peers", o.Scenario)
+	require(o.Scenario != "seeding" || len(o.Peers) == 0 || slices.Equal(o.Peers, []string{SystemLogical}), "scenario seeding takes no other --peers than logical")
 	require(!controlsNodes || hasRouter || o.Scenario == "seeding" || (o.ReplicaCount == 1 && o.RelayCount == 1), "scenario %s needs 1 replica and 1 relay", o.Scenario)
 	require(o.Scenario != "seeding" || (o.ReplicaCount == 0 && o.RelayCount > 0), "scenario seeding needs a relay and starts its own replicas")
 	require(o.Scenario != "reads" || o.ClientCount > 0, "scenario reads needs a client")

@@ -23,6 +23,9 @@ const firstParallelApplyVersion = 16
 
 // startPeers starts the replicas of the peer systems and waits until they have the primary's rows.
 func (r *run) startPeers(ctx context.Context) error {
+	if r.options.Scenario == "seeding" {
+		return nil // It times their start.
+	}
 	var peers []target
 	for _, system := range r.options.Peers {
 		for index := range r.options.PeerReplicaCount {

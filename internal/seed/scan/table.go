@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/rangeset"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/store/typemod"
 	"slipstream/internal/storedvalue"
 )
 
@@ -45,6 +46,8 @@ type Table struct {
 	HasInexactText []bool
 	// HasModifier is set for each of Columns whose type has a modifier, at any depth.
 	HasModifier []bool
+	// NeedsReadBack is set for those whose values a modifier can change undetected: all but the columns of a type with typemod.IsDetectable.
+	NeedsReadBack []bool
 	// StoredLengths has the length of the type of each of Columns that FormatValue reads as package storedvalue defines, and else 0.
 	StoredLengths []int16
 	// GeneratedColumns are the quoted names of the stored generated columns.
@@ -174,6 +177,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 	}
 	for index := range described.HasInexactText {
 		described.HasInexactText[index] = described.HasInexactText[index] || described.IsStored(index)
+		described.NeedsReadBack = append(described.NeedsReadBack, described.HasModifier[index] && !typemod.IsDetectable(described.ColumnTypes[index]))
 	}
 	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes, rangeBytes)
 	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {

@@ -39,6 +39,9 @@ var modifiedTypes = []uint32{
 	pgtype.NumericOID, pgtype.BPCharOID, pgtype.VarcharOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.IntervalOID,
 }
 
+// IsDetectable reports whether Converts finds each value of a built-in type that the modifier of its column would change.
+func IsDetectable(typeOID uint32) bool { return slices.Contains(modifiedTypes, typeOID) }
+
 // firstRowTypeOID precedes the composite types of the system views.
 const firstRowTypeOID = 10000
 
