@@ -258,11 +258,11 @@ func TestStreamsOfALaggingSourceShareOneInterval(t *testing.T) {
 	s := &session{sourceRun: &sourceRun{SourceStore: SourceStore{IsLagging: func() bool { return true }}}, ctx: t.Context()}
 	startTime := time.Now()
 	var streams sync.WaitGroup
-	for range streamCount {
+	for range minStreamCount {
 		streams.Go(s.waitWhileLagging)
 	}
-	if streams.Wait(); time.Since(startTime) < streamCount*laggingBlockInterval {
-		t.Errorf("%d blocks were admitted within %s", streamCount, time.Since(startTime))
+	if streams.Wait(); time.Since(startTime) < minStreamCount*laggingBlockInterval {
+		t.Errorf("%d blocks were admitted within %s", minStreamCount, time.Since(startTime))
 	}
 }
 

@@ -43,6 +43,8 @@ const (
 	accepted, denied = 'Y', 'N'
 
 	dialTimeout = 3 * time.Second
+	// handshakeRoundTrips are those of the startup message, of TLS and of the proofs.
+	handshakeRoundTrips = 3
 )
 
 func selectMethod(token string) string {
@@ -193,6 +195,7 @@ func acceptLink(conn net.Conn, method, token string) (*link, error) {
 // dialLink connects to the gateway at address. The end of ctx closes the connection. The error is a *refusal.
 func dialLink(ctx context.Context, address, token string) (*link, error) {
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	startTime := time.Now()
 	if err == nil {
 		socket := conn
 		context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -201,7 +204,9 @@ func dialLink(ctx context.Context, address, token string) (*link, error) {
 	if err != nil {
 		return nil, asRefusal(err)
 	}
-	return newLink(conn), nil
+	opened := newLink(conn)
+	opened.roundTrip = time.Since(startTime) / handshakeRoundTrips
+	return opened, nil
 }
 
 func authenticateSource(conn net.Conn, token string) (net.Conn, error) {

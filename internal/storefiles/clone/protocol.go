@@ -5,7 +5,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"path/filepath"
 	"time"
@@ -56,6 +55,8 @@ type request struct {
 	MaxWALBytes int64
 	Extents     []image.Extent
 	Hash        xxh3.Uint128
+	// PrefersCompression lets the source send the block as a zstd frame.
+	PrefersCompression bool
 }
 
 type response struct {
@@ -71,6 +72,9 @@ type response struct {
 	Hash        xxh3.Uint128
 	// RemovedPaths are the files of a block that no longer exist.
 	RemovedPaths []string
+	// CompressedBytes is zero for a block that is sent as it is. CompressionTime includes the wait for an encoder.
+	CompressedBytes int
+	CompressionTime time.Duration
 }
 
 // refusalCode classifies a refusal by what the receiver does next.
@@ -134,17 +138,22 @@ func validateExtents(extents []image.Extent, maxBytes int) error {
 	return nil
 }
 
-// link is an authenticated connection. Messages are encoded by gob, and a block follows its response as it is.
+// link is an authenticated connection. Messages are encoded by gob, and a block follows its response.
 type link struct {
 	conn    net.Conn
 	reader  *bufio.Reader
 	encoder *gob.Encoder
 	decoder *gob.Decoder
+	// compressed is the buffer for the latest block.
+	compressed []byte
+	// These are the receiver's. roundTrip is from the handshake.
+	compression compressionChoice
+	roundTrip   time.Duration
 }
 
 func newLink(conn net.Conn) *link {
 	reader := bufio.NewReader(conn) // With it, gob reads no byte beyond a message.
-	return &link{conn, reader, gob.NewEncoder(conn), gob.NewDecoder(reader)}
+	return &link{conn: conn, reader: reader, encoder: gob.NewEncoder(conn), decoder: gob.NewDecoder(reader)}
 }
 
 func (l *link) send(message any, timeout time.Duration) error {
@@ -166,19 +175,4 @@ func (l *link) call(sent request) (answer response, _ error) {
 		return answer, answer.Refusal
 	}
 	return answer, nil
-}
-
-// receiveBlock follows a call of read. Its error is a *refusal.
-func (l *link) receiveBlock(content []byte, hash xxh3.Uint128) error {
-	const partBytes = 256 << 10 // Each part has its own timeout, so that a slow network is not silence.
-	for rest := content; len(rest) > 0; rest = rest[min(len(rest), partBytes):] {
-		_ = l.conn.SetReadDeadline(time.Now().Add(silenceTimeout))
-		if _, err := io.ReadFull(l.reader, rest[:min(len(rest), partBytes)]); err != nil {
-			return newRefusal(refusedForNow, "receive a block: %v", err)
-		}
-	}
-	if xxh3.Hash128(content) != hash {
-		return newRefusal(refusedForNow, "a block has changed in transit")
-	}
-	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/zeebo/xxh3"
 
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
@@ -268,10 +267,7 @@ func (s *session) serveBlocks(stream *link, next request) error {
 			return err
 		}
 		crashpoint.Pass(crashpoint.MidCloneSource)
-		hash := xxh3.Hash128(content)
-		if err = stream.send(response{Hash: hash, RemovedPaths: removedPaths}, sessionTimeout); err == nil && hash != next.Hash {
-			_, err = stream.conn.Write(content)
-		}
+		err = stream.sendBlock(next, content, removedPaths)
 		if next = (request{}); err == nil {
 			_ = stream.conn.SetReadDeadline(time.Time{}) // The session's end interrupts the wait.
 			err = stream.decoder.Decode(&next)

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	streamCount = 8
 	// savePeriod bounds the work that a crash loses.
 	savePeriod = 2 * time.Second
 	// maxFinalWALBytes takes a few seconds to replay. A round with more is followed by another, as long as each halves the missing bytes.
@@ -223,9 +222,7 @@ func (t *transfer) fetchFiles(ctx context.Context, files []image.Extent, present
 	return t.runWithKeepAlive(ctx, func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		blocks := make(chan []image.Extent)
-		for range streamCount {
-			group.Go(func() error { return t.runStream(ctx, blocks) })
-		}
+		(&streamGroup{transfer: t, group: group, blocks: blocks, roundTrip: t.control.roundTrip}).start(ctx)
 		planner := image.Planner{BlockBytes: blockBytes}
 		sendBlocks := func() {
 			for _, extents := range planner.TakeBlocks() {
