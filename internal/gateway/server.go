@@ -44,6 +44,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/congestion"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/hba"
@@ -230,6 +231,9 @@ func (s *Server) Serve(ctx context.Context) error {
 		default:
 			s.goroutines.Go(func() {
 				defer s.sockets.Release(1)
+				if err := congestion.Adapt(conn); err != nil {
+					s.failures.Warn(s.config.Logger, "results and clones may reach a distant client slowly", err)
+				}
 				s.serveConnection(ctx, conn)
 			})
 		}

@@ -24,6 +24,8 @@ type RetentionHold struct {
 	CompleteFrom change.Position
 	// Peers are the gateway addresses of other replicas that serve reads.
 	Peers []string
+	// FirstSeeder is set if the wire.Reply of every relay on History has one.
+	FirstSeeder string
 	// Lineage has the ancestors of History.
 	Lineage change.Lineage
 	// Position is the end of the log when the hold began.
@@ -105,10 +107,13 @@ func (h *RetentionHold) mergeReply(reply *wire.Reply) {
 	h.CaptureGapEnd = max(h.CaptureGapEnd, reply.CaptureGapEnd)
 	switch history := reply.Lineage.History; {
 	case h.History == change.History{} || history.Timeline > h.History.Timeline:
-		h.History, h.CompleteFrom, h.Peers = history, reply.CompleteFrom, reply.Peers
+		h.History, h.CompleteFrom, h.Peers, h.FirstSeeder = history, reply.CompleteFrom, reply.Peers, reply.FirstSeeder
 		h.Lineage, h.Position, h.IsSourceWAL = reply.Lineage, reply.Position, reply.IsSourceWAL
 	case history == h.History:
 		h.CompleteFrom, h.IsSourceWAL = min(h.CompleteFrom, reply.CompleteFrom), h.IsSourceWAL && reply.IsSourceWAL
+		if reply.FirstSeeder == "" {
+			h.FirstSeeder = ""
+		}
 		for _, peer := range reply.Peers {
 			if !slices.Contains(h.Peers, peer) {
 				h.Peers = append(h.Peers, peer)

@@ -176,6 +176,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w: --relay-token-file: %w", errConfiguration, err)
 	}
 	n.cloneSource.GetToken, n.cloneSource.IsSeeding, n.cloneSource.Logger = n.relayToken.Load, n.isSeeding, n.logger
+	n.cloneSource.IsCloning = func() bool { return n.cloneReceiver.Load() != nil }
 	if err := n.openStore(ctx); ctx.Err() != nil && err != nil {
 		return nil
 	} else if err != nil {

@@ -74,6 +74,25 @@ func TestSeedAfterWrongRowsReadsThePrimary(t *testing.T) {
 	expectPrimaryRows()
 }
 
+// Relay 1 follows relay 0, as in another region.
+func TestOneReplicaOfAFollowingRelayClonesAnUpstreamPeer(t *testing.T) {
+	t.Parallel()
+	var relayAddresses []string
+	c := startCluster(t, clustertest.Options{RelayCount: 2, ConfigureNode: func(node *cluster.NodeConfig) {
+		if node.Role == cluster.RoleRelay {
+			node.RelayAddresses, relayAddresses = relayAddresses, append(relayAddresses, node.ListenAddress)
+		} else {
+			node.RelayAddresses = []string{relayAddresses[min(node.Index, 1)]}
+		}
+	}}, nil)
+	nodes := []*cluster.Node{c.addReplica(nil), c.addReplica(nil)}
+	c.AwaitReady(t)
+	lines := c.requireClone(nodes[0]) + "\n" + c.requireClone(nodes[1])
+	if strings.Count(lines, `"peer `+c.Replicas[0].ListenAddress+`"`) != 1 {
+		t.Errorf("expected one clone of %s:\n%s", c.Replicas[0].ListenAddress, lines)
+	}
+}
+
 // A sparse file makes the peer too large for any disk, so both refusals precede the transfer.
 func TestLargeCloneFirstComparesLibrariesAndFreeSpace(t *testing.T) {
 	t.Parallel()

@@ -11,8 +11,8 @@ import (
 const (
 	// maxHopCount ends a request that relays which follow each other would forward for good.
 	maxHopCount = 8
-	// peerListTimeout bounds the delay of a hold by a slow upstream relay.
-	peerListTimeout = time.Second
+	// peerListTimeout bounds the delay of a hold by a slow upstream relay. It allows for a lost SYN on a link between regions.
+	peerListTimeout = 2 * time.Second
 )
 
 // forwardRequest returns the reply of the present upstream relay to a client's hello.

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/congestion"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
@@ -43,6 +44,7 @@ type server struct {
 	followers followerSet
 	known     knownFollowers
 	seedTurns seedTurns
+	seeders   seederQueue
 	// getCaptureGapEnd returns wire.Reply.CaptureGapEnd.
 	getCaptureGapEnd func() change.Position
 
@@ -114,7 +116,13 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		_, feedErr := s.getFeed()
 		removeFollower(feedErr != nil)
 	}()
-	reply, err := s.admitSession(ctx, client)
+	var firstSeeder string
+	if address := client.getStatus().GatewayAddress; hello.Purpose == wire.PurposeHold && address != "" {
+		var removeSeeder func()
+		firstSeeder, removeSeeder = s.seeders.add(address)
+		defer removeSeeder()
+	}
+	reply, err := s.admitSession(ctx, client, firstSeeder)
 	if err != nil {
 		_ = conn.WriteReply(&wire.Reply{Refusal: wire.NewRefusal(err)})
 		return
@@ -125,6 +133,9 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	if hello.Purpose != wire.PurposeSubscribe {
 		_ = client.run(ctx) // A probe or a hold ends by closing its connection.
 		return
+	}
+	if err := congestion.Adapt(socket); err != nil {
+		s.failures.Warn(s.logger, "the log may reach a distant subscriber too slowly", err)
 	}
 	s.seedTurns.finish(client.getStatus().AdminURL)
 	logger := s.logger.With("subscriber", hello.Name, "address", socket.RemoteAddr().String())
@@ -140,7 +151,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 }
 
 // admitSession gives client its feed, and its cursor or its pin.
-func (s *server) admitSession(ctx context.Context, client *session) (reply *wire.Reply, err error) {
+func (s *server) admitSession(ctx context.Context, client *session, firstSeeder string) (reply *wire.Reply, err error) {
 	if client.feed, err = s.getFeed(); err != nil {
 		return nil, err
 	}
@@ -165,7 +176,7 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		client.pin = client.feed.log.Pin()
 		reply = &wire.Reply{Peers: s.listPeers(client.getStatus().GatewayAddress), CaptureGapEnd: s.getCaptureGapEnd()}
 		if len(reply.Peers) == 0 && s.upstream != nil { // This relay's own replicas are nearer.
-			reply.Peers = s.upstream.listPeers(ctx, *client.hello)
+			reply.Peers, reply.FirstSeeder = s.upstream.listPeers(ctx, *client.hello), firstSeeder
 		}
 		reply.Lineage, _ = client.feed.getLineage()
 	default:

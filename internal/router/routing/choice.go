@@ -104,10 +104,12 @@ func (s *Session) Choose(fleet Fleet, now time.Time, getRandom func() float64) R
 		return s.Replica
 	}
 	// All sessions see the same loads, so each moves only with the probability that makes the two equal.
+	// No move reduces a distance, so all leave a replica whose distance alone is twice the other's cost.
 	getCost := func(r *Replica) float64 { return fleet.getDistance(r) + r.Load }
 	best, _ = s.findBest(fleet, getCost)
 	saving := getCost(current) - getCost(best)
-	if bestRank == rankFit && saving > minImbalance*getCost(current) && getRandom()*2*getCost(current) < saving {
+	isDistant := fleet.getDistance(current) > 2*getCost(best)
+	if bestRank == rankFit && saving > minImbalance*getCost(current) && (isDistant || getRandom()*2*getCost(current) < saving) {
 		s.Replica = best.ID
 	}
 	return s.Replica

@@ -284,6 +284,17 @@ func TestReturningReplicaGetsItsShareAndDistantOneNone(t *testing.T) {
 	}
 }
 
+func TestEverySessionLeavesADistantRegionAtItsNextComparison(t *testing.T) {
+	fleet, random := newFleet(2), rand.New(rand.NewPCG(1, 0))
+	fleet[0].Load, fleet[1].RoundTrip, fleet[1].Load = 10, 80*time.Millisecond, 200
+	for range 100 {
+		session := NewSession()
+		if session.Replica = fleet[1].ID; session.Choose(fleet, time.Unix(0, 0), random.Float64) != fleet[0].ID {
+			t.Fatal("a session stays in the distant region")
+		}
+	}
+}
+
 func TestBudgetBoundsRepetitionsByCause(t *testing.T) {
 	var budget Budget
 	fleet, now := newFleet(2), time.Unix(0, 0)

@@ -79,6 +79,9 @@ func buildPeerConfig(primaryDSN, address string) (*pgx.ConnConfig, error) {
 			fallbacks = append(fallbacks, &pgconn.FallbackConfig{Host: host, Port: uint16(port), TLSConfig: retarget(fallback.TLSConfig)})
 		}
 	}
+	if config.TLSConfig == nil && len(fallbacks) == 0 { // A gateway with a certificate refuses plain text. This is sslmode=allow.
+		fallbacks = []*pgconn.FallbackConfig{{Host: host, Port: uint16(port), TLSConfig: &tls.Config{InsecureSkipVerify: true}}}
+	}
 	config.Host, config.Port, config.TLSConfig, config.Fallbacks = host, uint16(port), retarget(config.TLSConfig), fallbacks
 	config.ValidateConnect = nil
 	primary.FollowPassword(config, primaryDSN)

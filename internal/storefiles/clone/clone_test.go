@@ -165,6 +165,7 @@ func TestSourceServesOneCloneAndNoDamagedPage(t *testing.T) {
 			if isWaiting, err := second.tryPeers(t.Context()); !isWaiting || err != nil || second.failures[f.address].Code != refusedAsBusy {
 				t.Errorf("a second receiver does not wait: %v, %v", err, second.failures)
 			}
+			second.config.ListPeers = func(context.Context) []string { return nil } // The relay answers too late.
 		}
 		return errInterrupted
 	})

@@ -93,12 +93,14 @@ const (
 type refusal struct {
 	Code    refusalCode
 	Message string
+	// IsCloning is set by a source that is fetching a clone itself.
+	IsCloning bool
 }
 
 func (r *refusal) Error() string { return r.Message }
 
 func newRefusal(code refusalCode, format string, arguments ...any) *refusal {
-	return &refusal{code, fmt.Sprintf(format, arguments...)}
+	return &refusal{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // asRefusal returns the refusal that err wraps, or else a temporary one.
@@ -106,7 +108,7 @@ func asRefusal(err error) *refusal {
 	if wrapped, isRefusal := errors.AsType[*refusal](err); isRefusal {
 		return wrapped
 	}
-	return &refusal{refusedForNow, err.Error()}
+	return &refusal{Code: refusedForNow, Message: err.Error()}
 }
 
 // listing is a backup.FileList.

@@ -187,6 +187,13 @@ func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
 		r.interruptionTime = r.interruptionTime.Add(time.Since(startTime))
 	}
 	peers := r.config.ListPeers(ctx)
+	if len(peers) == 0 { // A relay may have answered too late.
+		for peer, failure := range r.failures {
+			if failure.Code == refusedAsBusy {
+				peers = append(peers, peer)
+			}
+		}
+	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if r.progress.Peer != "" {
 		peers = slices.Insert(slices.DeleteFunc(peers, func(peer string) bool { return peer == r.progress.Peer }), 0, r.progress.Peer)
@@ -206,13 +213,17 @@ func (r *Receiver) tryPeers(ctx context.Context) (isWaiting bool, _ error) {
 			r.SetPhase("waiting for a peer that serves no other clone")
 		}
 		// Another source would make the receiver read all its files again.
-		isAwaited := time.Since(r.interruptionTime) < min(max(r.progress.Duration, minSourceWait), slotExpiry)
-		if peer == r.progress.Peer && failure.Code != refusedForGood && isAwaited {
+		if peer == r.progress.Peer && failure.Code != refusedForGood && isAwaited(r.interruptionTime, r.progress.Duration) {
 			r.SetPhase("waiting for the peer: " + failure.Message)
 			return true, nil
 		}
 	}
 	return isWaiting, nil
+}
+
+// isAwaited reports whether a receiver still waits for a source whose transfer has ended at endTime, after duration.
+func isAwaited(endTime time.Time, duration time.Duration) bool {
+	return time.Since(endTime) < min(max(duration, minSourceWait), slotExpiry)
 }
 
 func (r *Receiver) describeFailures() error {

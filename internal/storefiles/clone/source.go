@@ -58,6 +58,8 @@ type Source struct {
 	GetToken func() string
 	// IsSeeding, if set, reports that the store is being replaced, so that no receiver waits for it.
 	IsSeeding func() bool
+	// IsCloning, if set, reports that the seed is a clone.
+	IsCloning func() bool
 	Logger    *slog.Logger
 
 	failures errorlog.Limiter
@@ -167,7 +169,7 @@ func (s *Source) Serve(ctx context.Context, conn net.Conn, method string, interr
 	s.mutex.Unlock()
 	switch {
 	case run == nil && s.IsSeeding != nil && s.IsSeeding():
-		err = newRefusal(refusedForGood, "it is seeding")
+		err = &refusal{Code: refusedForGood, Message: "it is seeding", IsCloning: s.IsCloning != nil && s.IsCloning()}
 	case run == nil:
 		err = errors.New("it is not applying changes")
 	case first.Operation == describe && first.CloneID != "" && current != nil && current.cloneID != first.CloneID:
