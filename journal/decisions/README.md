@@ -93,6 +93,7 @@
 - [Change log: serve from memory, index by headers, replay in turns](relay/change-log.md)
 - [Keeping the log for the replicas that need it](relay/durable-holds.md)
 - [Heartbeats on a schedule](relay/heartbeat-schedule.md)
+- [Links between regions](relay/long-links.md)
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
 - [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
 - [Restarting a relay late in a large transaction](relay/relay-restart.md)
