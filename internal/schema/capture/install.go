@@ -66,7 +66,7 @@ var primaryScripts = []string{
 	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
 	"primary_constraints", "primary_managed",
 	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_wal_only", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
-	"primary_unreported", "primary_identity", "primary_trigger",
+	"primary_partitions", "primary_unreported", "primary_identity", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe",
 	"primary_upgrade", "primary_activate",
 }

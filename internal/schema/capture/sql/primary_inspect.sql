@@ -260,18 +260,21 @@ BEGIN
     END IF;
 END $$;
 
+DROP FUNCTION IF EXISTS slipstream.inspect_relations(oid[], oid[]);
+
+-- Of the relations that are not in whole_relations it describes only the rows and the columns (primary_partitions.sql). The command has locked those.
 -- tables are those whose eligibility may have changed. The other results are those of find_type_changes.
-CREATE OR REPLACE FUNCTION slipstream.inspect_relations(relations oid[], types oid[], OUT entries jsonb[], OUT tables oid[],
+CREATE OR REPLACE FUNCTION slipstream.inspect_relations(relations oid[], whole_relations oid[], types oid[], OUT entries jsonb[], OUT tables oid[],
     OUT enums oid[], OUT type_users oid[]) LANGUAGE plpgsql STABLE AS $$
 BEGIN
     SELECT * INTO enums, type_users FROM slipstream.find_type_changes(relations, types);
     IF cardinality(relations) > 0 THEN
-        PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(relations, 'rp'));
+        PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(whole_relations, 'rp'));
         entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
-            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpfm'))
+            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(whole_relations, 'rpfm'))
             -- A new type of a column replaces the domain constraints that use it.
             UNION ALL SELECT slipstream.describe_domain_checks(ARRAY(SELECT objid FROM pg_depend
                 WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (relations) AND classid::bigint = 'pg_constraint'::regclass::bigint), true));
-        tables := slipstream.filter_relations(relations || type_users, 'rmf');
+        tables := slipstream.filter_relations(whole_relations || type_users, 'rmf');
     END IF;
 END $$;

@@ -63,6 +63,8 @@ DECLARE
     entries jsonb[];
     relations oid[];
     types oid[];
+    -- The relations whose other parts than columns can have changed.
+    whole_relations oid[];
     rechecked_tables oid[];
     excluded_tables oid[];
     inspected record;
@@ -113,15 +115,21 @@ BEGIN
         FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
             AS result(snapshot pg_snapshot, entries jsonb[], relations oid[], types oid[], rechecked_tables oid[], excluded_tables oid[]);
         PERFORM slipstream.set_published(oid, false) FROM unnest(excluded_tables) oid;
+        whole_relations := relations;
+        IF tg_tag = 'ALTER TABLE' AND cardinality(relations) > 2 THEN
+            whole_relations := ARRAY(SELECT unnest(relations) EXCEPT SELECT jsonb_array_elements_text(
+                slipstream.read_catalogs(format('slipstream.list_partitions_with_same_parts(%L, %L)', tg_event, relations)))::oid ORDER BY 1);
+        END IF;
         IF (relations <> '{}' OR entries <> '{}' AND tg_event = 'ddl_command_end') AND tg_tag !~ 'EXTENSION|GRANT|REVOKE' THEN
             PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT jsonb_array_elements(
-                slipstream.read_catalogs(format('slipstream.inspect_unreported_relations(%L, %L, %L)', tg_event, tg_tag, relations)))));
+                slipstream.read_catalogs(format('slipstream.inspect_unreported_relations(%L, %L, %L)', tg_event, tg_tag, whole_relations)))));
         END IF;
         IF cardinality(relations) > 0 THEN
-            PERFORM slipstream.update_replica_identities(tg_tag, relations);
+            PERFORM slipstream.update_replica_identities(tg_tag, whole_relations);
         END IF;
         IF cardinality(relations || types) > 0 THEN
-            SELECT * INTO inspected FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_relations(%L, %L)', relations, types)))
+            SELECT * INTO inspected FROM jsonb_to_record(slipstream.read_catalogs(
+                    format('slipstream.inspect_relations(%L, %L, %L)', relations, whole_relations, types)))
                 AS result(entries jsonb[], tables oid[], enums oid[], type_users oid[]);
             PERFORM slipstream.schedule_wait_for_type_users(inspected.type_users, inspected.enums);
             entries := entries || inspected.entries;
