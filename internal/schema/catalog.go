@@ -210,6 +210,15 @@ func (c *catalog) listChildren(ctx context.Context, parent uint32, class descrip
 	return children, nil
 }
 
+// loadTableParts reads with one query what listChildren would for the columns and indexes of each of the tables.
+func (c *catalog) loadTableParts(ctx context.Context, tableOIDs []uint32) error {
+	_, err := c.loadEach(ctx, "unnest($1::oid[]) t(table_oid)", "(parent = table_oid AND class = ANY ($2) OR class = 'link' AND error <> '' AND parent = table_oid)", tableOIDs, tablePartClasses)
+	for _, oid := range tableOIDs {
+		c.markChildrenLoaded(oid, tablePartClasses)
+	}
+	return err
+}
+
 func (c *catalog) markChildrenLoaded(parent uint32, classes []string) {
 	for _, name := range classes {
 		c.loaded[childrenKey{parent, description.Class(name)}] = true

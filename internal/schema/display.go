@@ -95,7 +95,7 @@ func (r *reconciler) followIdentities(ctx context.Context, list *object) error {
 
 // clearDisplayedFlags precedes DDL on the columns or the parents of the tables, which are OIDs of the store.
 func (r *reconciler) clearDisplayedFlags(ctx context.Context, tableOIDs ...uint32) error {
-	if r.isSeeding {
+	if r.isSeeding || len(tableOIDs) == 1 && r.batch.hasClearedFlags[tableOIDs[0]] {
 		return nil
 	}
 	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT slipstream.clear_displayed_flags($1)", tableOIDs)

@@ -43,18 +43,31 @@ type storeIndex struct {
 }
 
 func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]storeIndex, error) {
-	indexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
-		SELECT c.oid, relname::text, indisunique AND indimmediate, coalesce(contype::text, ''),
-		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = $1))),
+	byTable, err := s.loadIndexesOfTables(ctx, []uint32{tableOID})
+	return byTable[tableOID], err
+}
+
+// loadIndexesOfTables has a map for each of the tables, also after an error.
+func (s session) loadIndexesOfTables(ctx context.Context, tableOIDs []uint32) (map[uint32]map[string]storeIndex, error) {
+	type tableIndex struct {
+		TableOID uint32
+		storeIndex
+	}
+	indexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[tableIndex], `
+		SELECT indrelid, c.oid, relname::text, indisunique AND indimmediate, coalesce(contype::text, ''),
+		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = indrelid))),
 		       coalesce(slipstream.find_impure_function('pg_class', c.oid), '')
 		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 		LEFT JOIN ONLY pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
-		WHERE indrelid = $1`, tableOID)
-	byName := make(map[string]storeIndex, len(indexes))
-	for _, index := range indexes {
-		byName[index.Name] = index
+		WHERE indrelid = ANY ($1)`, tableOIDs)
+	byTable := make(map[uint32]map[string]storeIndex, len(tableOIDs))
+	for _, oid := range tableOIDs {
+		byTable[oid] = map[string]storeIndex{}
 	}
-	return byName, err
+	for _, index := range indexes {
+		byTable[index.TableOID][index.Name] = index.storeIndex
+	}
+	return byTable, err
 }
 
 func (s session) setIndexRole(ctx context.Context, oid uint32, isUnique bool, constraint string) error {
@@ -252,9 +265,6 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 	if !exists {
 		return err
 	}
-	if err := r.setIndexRole(ctx, actual.OID, false, ""); err != nil {
-		return err
-	}
 	var retiredCount int
 	for name := range existing {
 		retiredCount += choose(strings.HasPrefix(name, retiredIndexPrefix), 1, 0)
@@ -264,10 +274,12 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 			return err
 		}
 	}
-	if r.areReadersExcluded(table) {
-		return r.dropStoreIndex(ctx, actual.OID)
+	if !r.areReadersExcluded(table) {
+		return r.retireIndex(ctx, actual.OID)
+	} else if err := r.setIndexRole(ctx, actual.OID, false, ""); err != nil {
+		return err
 	}
-	return r.retireIndex(ctx, actual.OID)
+	return r.dropStoreIndex(ctx, actual.OID)
 }
 
 // listRebuiltIndexesSQL returns those of the indexes $4 for which ALTER COLUMN TYPE would read the rows of the table $1. Its column

@@ -72,7 +72,21 @@ func (r *reconciler) discardTextSearchIndexes(ctx context.Context, storeOIDs ...
 // followRowTypeChanges invalidates what depends on the attributes of the row types that the payload changes.
 func (r *reconciler) followRowTypeChanges(ctx context.Context) error {
 	changes, err := r.listRowTypeChanges(ctx)
+	var storeOIDs []uint32
+	for relation := range changes {
+		storeOIDs = append(storeOIDs, relation.storeOID)
+	}
+	var isUnused map[uint32]bool
+	if len(changes) > 0 && err == nil {
+		isUnused, err = r.findUnusedRowTypes(ctx, storeOIDs)
+	}
 	for relation, kind := range changes {
+		if isUnused[relation.storeOID] && relation.Kind != description.KindComposite {
+			if kind >= attributeAdded {
+				r.recordTypeChange(relation)
+			}
+			continue
+		}
 		users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 		if err == nil && kind >= attributeAdded {
 			err = r.checkUnawaitedUsers(ctx, relation, users)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"slipstream/internal/pgclient"
+	"github.com/jackc/pgx/v5"
 )
 
 // falsePredicateSQL is the constant false as a pg_node_tree. That type has no input function, so this is the default of a column.
@@ -16,14 +16,14 @@ const falsePredicateSQL = `(SELECT adbin FROM pg_attrdef JOIN pg_attribute ON at
 // Its predicate becomes false, so that no later write evaluates its expressions or adds an entry. A running scan stays correct,
 // because its snapshot shows no such write. Clearing indisready instead would also keep VACUUM from removing dead entries.
 func (s session) retireIndex(ctx context.Context, oid uint32) error {
-	if err := s.setIndexRole(ctx, oid, false, ""); err != nil {
-		return err
-	}
-	if err := s.exec(ctx, "UPDATE pg_index SET indisvalid = false, indpred = %s WHERE indexrelid = %d; SELECT slipstream.invalidate_plans(%[2]d)", falsePredicateSQL, oid); err != nil {
-		return err
-	}
 	name := fmt.Sprint(retiredIndexPrefix, oid)
-	if isRenamed, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT relname = $2 FROM pg_class WHERE oid = $1", oid, name); isRenamed || err != nil {
+	var batch pgx.Batch
+	var isRenamed bool
+	batch.Queue("SELECT slipstream.set_index_role($1, false, '')", oid)
+	batch.Queue("UPDATE pg_index SET indisvalid = false, indpred = "+falsePredicateSQL+" WHERE indexrelid = $1", oid)
+	batch.Queue("SELECT slipstream.invalidate_plans_at_commit($1)", oid)
+	batch.Queue("SELECT relname = $2 FROM pg_class WHERE oid = $1", oid, name).QueryRow(func(row pgx.Row) error { return row.Scan(&isRenamed) })
+	if err := s.conn.SendBatch(ctx, &batch).Close(); isRenamed || err != nil {
 		return err
 	}
 	return s.renameIndex(ctx, oid, name)

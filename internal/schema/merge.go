@@ -27,6 +27,9 @@ func (r *reconciler) merge(ctx context.Context, entries []description.Entry) err
 	if err := r.decodeEntries(entries); err != nil {
 		return err
 	}
+	if err := r.findCompleteMemberLists(ctx, entries); err != nil {
+		return err
+	}
 	for _, isDrop := range []bool{true, false} {
 		for index := range entries {
 			e := &entries[index]
@@ -223,6 +226,10 @@ func (r *reconciler) markDropped(o *object) {
 	r.dropped = append(r.dropped, o)
 }
 
+// unlistedMembersSQL selects the stored members of the table $1 that are not among its indexes and children $2, or its parents $3.
+const unlistedMembersSQL = `parent = $1 AND class IN ('index', 'link', 'statistics') AND oid NOT IN (SELECT unnest($2::oid[]))
+	OR class = 'link' AND oid = $1 AND parent <> ALL (coalesce($3::oid[], '{}'))`
+
 // pruneMembers drops a table's indexes and links that the primary no longer lists, unless they
 // were created by a transaction that the list's snapshot does not include.
 func (r *reconciler) pruneMembers(ctx context.Context, e *description.Entry) error {
@@ -232,11 +239,10 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *description.Entry) err
 		r.clearOutdatedIndexes(table)
 	}
 	members, err := e.Definition.Decode()
-	if err != nil {
+	if err != nil || r.batch.isCompleteList[e] {
 		return err
 	}
-	unlisted, err := r.load(ctx, `parent = $1 AND class IN ('index', 'link', 'statistics') AND oid NOT IN (SELECT unnest($2::oid[]))
-		OR class = 'link' AND oid = $1 AND parent <> ALL (coalesce($3::oid[], '{}'))`, e.OID, append(members.Indexes, members.Children...), members.Parents)
+	unlisted, err := r.load(ctx, unlistedMembersSQL, e.OID, append(members.Indexes, members.Children...), members.Parents)
 	if err != nil {
 		return err
 	}

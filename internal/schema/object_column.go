@@ -108,7 +108,6 @@ func (r *reconciler) formatColumns(ctx context.Context, table *object, columns [
 
 // storeColumn is a column as the store has it.
 type storeColumn struct {
-	Name                     string
 	IsInherited, IsGenerated bool
 }
 
@@ -126,30 +125,27 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	if err := r.prepareColumnChanges(ctx, relation, altered); err != nil {
 		return nil, err
 	}
-	name, err := r.getRelationName(ctx, relation.storeOID)
-	if err != nil {
-		return nil, err
-	}
 	if err := cmp.Or(r.clearDisplayedFlags(ctx, relation.storeOID), r.detachTypedTables(ctx, relation)); err != nil {
 		return nil, err
 	}
-	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
-	if relation.Kind == description.KindComposite {
-		a.prefix, a.noun = "ALTER TYPE "+name, "ATTRIBUTE"
-		err = r.restartCopies(ctx)
-	} else {
-		err = r.restartRowTypeCopies(ctx, relation)
-	}
-	if err != nil {
+	a := &columnAlteration{reconciler: r, relation: relation, existing: map[string]storeColumn{}}
+	var names []string
+	var isInherited, isGenerated []bool
+	if err := r.conn.QueryRow(ctx, `SELECT $1::oid::regclass::text, array_agg(attname::text), array_agg(attinhcount > 0), array_agg(attgenerated <> '')
+		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped`, relation.storeOID).Scan(&a.name, &names, &isInherited, &isGenerated); err != nil {
 		return nil, err
 	}
-	columns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[storeColumn], `
-		SELECT attname::text, attinhcount > 0, attgenerated <> '' FROM pg_attribute
-		WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped`, relation.storeOID)
-	for _, column := range columns {
-		a.existing[column.Name] = column
+	for index, name := range names {
+		a.existing[name] = storeColumn{isInherited[index], isGenerated[index]}
 	}
-	return a, err
+	if relation.Kind == description.KindComposite {
+		a.prefix, a.noun = "ALTER TYPE "+a.name, "ATTRIBUTE"
+		return a, r.restartCopies(ctx)
+	}
+	if a.prefix, a.noun = "ALTER TABLE "+a.name, "COLUMN"; r.batch.hasUnusedRowType[relation.storeOID] {
+		return a, nil
+	}
+	return a, r.restartRowTypeCopies(ctx, relation)
 }
 
 // formatFromClause returns a FROM clause with the relation's columns, and no system columns.
@@ -162,6 +158,8 @@ func (c *object) isColumnAltered() bool {
 		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID ||
 		c.Compression != c.previous.Compression || c.DefaultVersion != c.previous.DefaultVersion && c.previous.DefaultVersion != ""
 }
+
+func (c *object) isOrWasNotNull() bool { return c.NotNull || c.previous != nil && c.previous.NotNull }
 
 func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 	columns, err := r.listChildren(ctx, relation.OID, description.ClassColumn)
@@ -190,7 +188,7 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 	if err := r.setTypeDependencies(ctx, foreignUsers, true); err != nil || !relation.isTable() {
 		return err
 	}
-	if err := r.setColumnCompression(ctx, relation); err != nil {
+	if err := r.setColumnCompression(ctx, relation); err != nil || !slices.ContainsFunc(columns, (*object).isOrWasNotNull) {
 		return err
 	}
 	return r.setNotNull(ctx, relation)
@@ -198,6 +196,9 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 
 // findForeignUsers returns the store's OIDs of the tables that stand for foreign tables and contain the row type of relation.
 func (r *reconciler) findForeignUsers(ctx context.Context, relation *object) ([]uint32, error) {
+	if r.batch.hasUnusedRowType[relation.storeOID] {
+		return nil, nil
+	}
 	users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 	if len(users.relations) < 2 {
 		return nil, err

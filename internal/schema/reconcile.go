@@ -136,6 +136,7 @@ type reconciler struct {
 	libraryDifferences map[string]string
 	indexStatements    map[change.TableID][]string
 	scripts            scriptEffects
+	batch              tableBatch
 }
 
 // tableChange is what one reconciliation has learned about a relation.
@@ -164,7 +165,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
 		r.completeTypeOIDs, r.recordIndexedFunctions, r.reconcileRoles,
-		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
+		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.prepareTableBatch, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,
 		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,

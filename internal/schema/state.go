@@ -110,11 +110,13 @@ func (r *reconciler) reconcileTables(ctx context.Context) error {
 			tables = append(tables, table)
 		}
 	}
-	return r.runOnRelations(ctx, tables, func(worker *reconciler, ctx context.Context, table *object) error {
-		if err := worker.reconcileTable(ctx, table); err != nil {
-			return fmt.Errorf("reconcile table %q (OID %d): %w", table.Name, table.OID, err)
-		}
-		return nil
+	return r.runTableBatch(ctx, tables, func() error {
+		return r.runOnRelations(ctx, tables, func(worker *reconciler, ctx context.Context, table *object) error {
+			if err := worker.reconcileTable(ctx, table); err != nil {
+				return fmt.Errorf("reconcile table %q (OID %d): %w", table.Name, table.OID, err)
+			}
+			return nil
+		})
 	})
 }
 
@@ -271,8 +273,7 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	}
 	// No plan can have a new relation, except through a parent.
 	isInNoPlan := table.previous == nil && !r.hasNewLink
-	_, err = r.conn.Exec(ctx, "SELECT slipstream."+choose(isInNoPlan, "create_guard", "install_guard")+"($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
-	return err
+	return r.queueWrite(ctx, "SELECT slipstream."+choose(isInNoPlan, "create_guard", "install_guard")+"($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
 }
 
 // describeRows returns the names of the columns that a table's row changes have, those of the key with these numbers, and the layout.
@@ -301,7 +302,7 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 	}
 	r.tables[table.OID].status = status
 	names, keyNames, layout := describeRows(parts.columns, key)
-	_, err := r.conn.Exec(ctx, `
+	return r.queueWrite(ctx, `
 		INSERT INTO slipstream.table_state AS t (id, store_oid, is_leaf, is_selected, state, reason, generation, layout, columns, key_columns,
 			revision, row_check, cause, catch_up_from)
 		VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0, $12, $13, $14)
@@ -309,5 +310,4 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12, $13, $14)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
 		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.Encode(), status.Cause, int64(status.CatchUpFrom))
-	return err
 }

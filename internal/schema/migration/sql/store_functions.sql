@@ -74,14 +74,17 @@ BEGIN
     RETURN guard_oid;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    guard_oid oid := slipstream.create_guard(table_oid, generation);
+-- Other sessions learn of invalidate_plans at the commit. Each further call would only make this session plan all its statements again.
+CREATE OR REPLACE FUNCTION slipstream.invalidate_plans_at_commit(object_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    -- Other sessions learn of it at the commit. Each further one would only make this session plan all its statements again.
     IF current_setting('slipstream_apply.has_invalidated_plans', true) IS DISTINCT FROM 'on' THEN
-        PERFORM slipstream.invalidate_plans(guard_oid), set_config('slipstream_apply.has_invalidated_plans', 'on', true);
+        PERFORM slipstream.invalidate_plans(object_oid), set_config('slipstream_apply.has_invalidated_plans', 'on', true);
     END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM slipstream.invalidate_plans_at_commit(slipstream.create_guard(table_oid, generation));
 END $$;
 
 -- Inserts the row of a primary key or unique constraint, without dependencies, and returns its OID.
