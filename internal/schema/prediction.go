@@ -25,7 +25,10 @@ type PredictedRefusal struct {
 // listComputedTablesSQL has the tables with a partition key or a generated column. It also returns a user-defined function or operator
 // class in one of those, for which the store would fail to create the table or the column.
 const listComputedTablesSQL = `
-SELECT table_oid, table_oid::regclass::text, bool_or(catalog = 'pg_attrdef'::regclass),
+SELECT table_oid, table_oid::regclass::text, (SELECT relkind = 'p' FROM pg_class WHERE oid = table_oid), coalesce((
+		SELECT sha256(textsend(string_agg(ROW(attname, adbin, ARRAY(SELECT (input.attnum, input.attname, input.atttypid, input.attcollation) FROM pg_attribute input
+			WHERE input.attrelid = adrelid AND strpos(adbin::text, format(' :varattno %s ', input.attnum)) > 0 ORDER BY input.attnum))::text, ',' ORDER BY attnum)))
+		FROM ` + storedExpressionsSQL + ` WHERE adrelid = table_oid), ''),
 	coalesce(min(slipstream.find_user_function(catalog, object_oid)), ''),
 	coalesce((SELECT min(slipstream.get_object_name('pg_opclass', class_oid)) FROM pg_partitioned_table, unnest(partclass::oid[]) class_oid
 		WHERE partrelid = table_oid AND slipstream.is_user_defined('pg_opclass', class_oid)), '')
@@ -72,12 +75,18 @@ func PredictRefusals(ctx context.Context, primary *pgx.Conn) (refusals []Predict
 		return nil, err
 	}
 	var incompleteOIDs []uint32
+	reasons := map[string]string{"": ""} // The tables of a large schema have few distinct expressions.
 	for _, table := range tables {
 		reason, err := table.predictCreationFailure(ctx, primary)
 		if reason != "" {
 			incompleteOIDs = append(incompleteOIDs, table.OID)
-		} else if err == nil && table.HasGeneratedColumn {
-			reason, err = table.predictGenerationRefusal(ctx, primary)
+		} else if known, isKnown := reasons[string(table.ExpressionHash)]; isKnown {
+			reason = known
+		} else if err == nil {
+			var isComplete bool
+			if reason, isComplete, err = table.predictGenerationRefusal(ctx, primary); isComplete {
+				reasons[string(table.ExpressionHash)] = reason
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -92,9 +101,11 @@ func PredictRefusals(ctx context.Context, primary *pgx.Conn) (refusals []Predict
 
 // computedTable is a row of listComputedTablesSQL.
 type computedTable struct {
-	OID                         uint32
-	Name                        string
-	HasGeneratedColumn          bool
+	OID           uint32
+	Name          string
+	IsPartitioned bool
+	// ExpressionHash covers all that predictGenerationRefusal reads. It is empty without a stored generated column.
+	ExpressionHash              []byte
 	UserFunction, OperatorClass string
 }
 
@@ -104,28 +115,30 @@ func (t computedTable) predictCreationFailure(ctx context.Context, primary *pgx.
 		return "a generated column or its partition key: " + describeUserFunction(t.UserFunction).Error(), nil
 	} else if t.OperatorClass != "" {
 		return "its partition key has the user-defined operator class " + t.OperatorClass, nil
+	} else if !t.IsPartitioned {
+		return "", nil
 	}
 	hashesEnum, err := pgclient.QueryValue[bool](ctx, primary, migration.UseTemporarySchema(hashesEnumSQL), t.OID)
 	return choose(hashesEnum, errHashedEnum.Error(), ""), err
 }
 
-// predictGenerationRefusal stands for findGenerationRefusal.
-func (t computedTable) predictGenerationRefusal(ctx context.Context, primary *pgx.Conn) (string, error) {
-	reason, err := pgclient.QueryValue[string](ctx, primary, migration.UseTemporarySchema(generationRefusalSQL), t.OID)
+// predictGenerationRefusal stands for findGenerationRefusal. isComplete is unset if the table is locked.
+func (t computedTable) predictGenerationRefusal(ctx context.Context, primary *pgx.Conn) (reason string, isComplete bool, err error) {
+	reason, err = pgclient.QueryValue[string](ctx, primary, migration.UseTemporarySchema(generationRefusalSQL), t.OID)
 	if err != nil || reason != "" {
-		return reason, err
+		return reason, true, err
 	}
 	if _, err := primary.Exec(ctx, "SAVEPOINT deparsing"); err != nil { // Its rollback releases the table's lock.
-		return "", err
+		return "", false, err
 	}
 	columns, err := pgclient.QueryRows(ctx, primary, pgx.RowToStructByPos[generatedColumn],
 		migration.UseTemporarySchema(listGeneratedColumnsSQL), t.OID)
 	if failure, isServerError := errors.AsType[*pgconn.PgError](err); err != nil && (!isServerError || failure.Code != pgerrcode.LockNotAvailable) {
-		return "", err
+		return "", false, err
 	}
 	for _, column := range columns {
 		reason = cmp.Or(reason, column.findRefusal(column.findZoneDifference()))
 	}
 	_, err = primary.Exec(ctx, "ROLLBACK TO deparsing; RELEASE deparsing")
-	return reason, err
+	return reason, len(columns) > 0, err
 }

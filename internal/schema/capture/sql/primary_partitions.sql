@@ -2,7 +2,7 @@
 -- indexes, statistics objects, constraints, links, identity columns, triggers and its publication. This finds the partitions that need none of those.
 
 -- Those of the command's relations that are published partitions, and of which the command has changed only columns that no part uses.
-CREATE OR REPLACE FUNCTION slipstream.list_partitions_with_same_parts(event text, relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.inspect_partition_parts(event text, relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
     first_command constant bigint := slipstream.get_first_command();
     named constant oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands());

@@ -118,7 +118,7 @@ BEGIN
         whole_relations := relations;
         IF tg_tag = 'ALTER TABLE' AND cardinality(relations) > 2 THEN
             whole_relations := ARRAY(SELECT unnest(relations) EXCEPT SELECT jsonb_array_elements_text(
-                slipstream.read_catalogs(format('slipstream.list_partitions_with_same_parts(%L, %L)', tg_event, relations)))::oid ORDER BY 1);
+                slipstream.read_catalogs(format('slipstream.inspect_partition_parts(%L, %L)', tg_event, relations)))::oid ORDER BY 1);
         END IF;
         IF (relations <> '{}' OR entries <> '{}' AND tg_event = 'ddl_command_end') AND tg_tag !~ 'EXTENSION|GRANT|REVOKE' THEN
             PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT jsonb_array_elements(
