@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,9 +16,12 @@ import (
 )
 
 const (
-	// batchInterval is both the longest that a commit waits in a batch and the least mean time between
-	// two batches that are not full. It bounds each subscriber's wakeups and socket writes.
-	batchInterval = 2 * time.Millisecond
+	// The batch interval is both the longest that a commit waits in a batch and the least mean time between two batches that
+	// are not full. Each batch costs a socket write and a wakeup for each subscriber, so the interval grows with their number.
+	minBatchInterval       = 2 * time.Millisecond
+	maxBatchInterval       = 5 * time.Millisecond
+	batchIntervalPerCursor = 250 * time.Microsecond
+
 	maxBatchBytes = 256 << 10
 	// maxDeferredBytes bounds the chunks that wait for the open batch.
 	maxDeferredBytes = 1 << 20
@@ -44,6 +48,8 @@ type appender struct {
 	ctx      context.Context
 	capacity *semaphore.Weighted
 	sealed   chan *batch // never full, because of capacity
+	// cursorCount counts the log's open cursors.
+	cursorCount atomic.Int64
 
 	mutex         sync.Mutex
 	history       change.History
@@ -64,7 +70,7 @@ func newAppender(ctx context.Context, end Point) *appender {
 	}
 	a.mutex.Lock() // The callback reads a.timer.
 	defer a.mutex.Unlock()
-	a.timer = time.AfterFunc(batchInterval, func() {
+	a.timer = time.AfterFunc(minBatchInterval, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		_ = a.sealOpenBatches() // It fails only when the log has ended, which the next append reports.
@@ -87,7 +93,7 @@ func (a *appender) appendRecord(record *change.Record) error {
 		}
 	}
 	if a.isEmpty() {
-		a.timer.Reset(batchInterval)
+		a.timer.Reset(a.getBatchInterval())
 	}
 	switch record.Kind {
 	case change.KindCommit, change.KindHeartbeat:
@@ -107,6 +113,10 @@ func (a *appender) appendRecord(record *change.Record) error {
 		return a.sealOpenBatches()
 	}
 	return nil
+}
+
+func (a *appender) getBatchInterval() time.Duration {
+	return min(max(time.Duration(a.cursorCount.Load())*batchIntervalPerCursor, minBatchInterval), maxBatchInterval)
 }
 
 func (a *appender) isEmpty() bool { return len(*a.buffer) == 0 && len(a.deferred) == 0 }
@@ -209,7 +219,7 @@ func (a *appender) sealOpenBatches() error {
 	batches := a.deferred
 	a.deferred, a.deferredBytes = nil, 0
 	if len(*a.buffer) > 0 {
-		a.pacer.RecordEvent(batchInterval)
+		a.pacer.RecordEvent(a.getBatchInterval())
 		batches = slices.Insert(batches, 0, compressBatch(change.KindCommit, 0, a.buffer))
 		a.buffer = acquireBuffer()
 	}

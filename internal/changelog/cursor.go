@@ -21,6 +21,7 @@ type Cursor struct {
 	replays     map[change.StreamID]*replay
 	committing  *change.StreamID // the stream in replays whose commit is at next, if any
 	isReplayDue bool
+	isClosed    bool
 
 	reader, replayReader segmentReader
 	frames               []Frame
@@ -98,6 +99,7 @@ func (l *Log) newCursor(bookmark Bookmark) (*Cursor, error) {
 			cursor.replays[stream.ID] = &replay{frames: stream.Frames[count:], isStarted: count > 0}
 		}
 	}
+	l.appender.cursorCount.Add(1)
 	return cursor, nil
 }
 
@@ -176,6 +178,10 @@ func (c *Cursor) readReplay() (_ []Frame, err error) {
 
 // Close releases the cursor's files.
 func (c *Cursor) Close() {
+	if !c.isClosed {
+		c.isClosed = true
+		c.log.appender.cursorCount.Add(-1)
+	}
 	c.reader.close()
 	c.replayReader.close()
 }

@@ -29,6 +29,8 @@ const (
 
 	frameHeaderSize  = 40
 	minCompressBytes = 256
+	// maxSmallFrameBytes is the size up to which a frame of commits is compressed for speed: journal/decisions/relay/relay-cost.md.
+	maxSmallFrameBytes = 64 << 10
 
 	codecNone = 0
 	codecZstd = 1
@@ -72,6 +74,8 @@ func (f Frame) RawSize() int { return int(binary.BigEndian.Uint32(f[28:])) }
 // The constructors fail only on invalid options.
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(4) })
+	// getSmallCompressor has one state, which stays in the CPU's cache, and builds no Huffman tables.
+	getSmallCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(1, zstd.WithNoEntropyCompression(true)) })
 	// decompressors has one decoder for each concurrent call. A shared zstd.Decoder would use its states in turn, each with cold caches.
 	decompressors = sync.Pool{New: func() any {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes), zstd.WithDecoderConcurrency(1))
@@ -89,9 +93,9 @@ func appendDecompressed(output, input []byte) ([]byte, error) {
 	return decoder.DecodeAll(input, output)
 }
 
-func newCompressor(maxConcurrency int) *zstd.Encoder {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(maxConcurrency, scheduling.GetCount())))
+func newCompressor(maxConcurrency int, options ...zstd.EOption) *zstd.Encoder {
+	encoder, err := zstd.NewWriter(nil, append([]zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(1 << 20), zstd.WithEncoderConcurrency(min(maxConcurrency, scheduling.GetCount()))}, options...)...)
 	if err != nil {
 		panic(err)
 	}
@@ -104,7 +108,11 @@ func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
 	if len(raw) >= minCompressBytes {
 		scratch := acquireBuffer()
 		defer releaseBuffer(scratch)
-		if *scratch = getCompressor().EncodeAll(raw, *scratch); len(*scratch) < len(raw) {
+		compressor := getCompressor
+		if kind == change.KindCommit && len(raw) <= maxSmallFrameBytes {
+			compressor = getSmallCompressor
+		}
+		if *scratch = compressor().EncodeAll(raw, *scratch); len(*scratch) < len(raw) {
 			payload, codec = *scratch, codecZstd
 		}
 	}

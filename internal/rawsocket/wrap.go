@@ -28,6 +28,19 @@ func Wrap(socket net.Conn) net.Conn {
 	return c
 }
 
+// WrapListener applies Wrap to each connection of listener.
+func WrapListener(listener net.Listener) net.Listener { return wrappedListener{listener} }
+
+type wrappedListener struct{ net.Listener }
+
+func (l wrappedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(socket), nil
+}
+
 type wrappedConn struct {
 	net.Conn
 	reading, writing socketCall

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/loopback"
+	"slipstream/internal/rawsocket"
 	"slipstream/internal/textfile"
 )
 
@@ -62,7 +63,7 @@ func (s Security) Listen(address string, logger *slog.Logger) (net.Listener, *te
 	if err != nil {
 		return nil, nil, fmt.Errorf("listen on relay address %q: %w", address, err)
 	}
-	if certificate != nil {
+	if listener = rawsocket.WrapListener(listener); certificate != nil {
 		loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(certificate.Load()), nil }
 		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: loadCertificate})
 	}

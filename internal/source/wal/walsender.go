@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/rawsocket"
 )
 
 // The walsender of a closed connection counts against max_wal_senders until it has exited.
@@ -20,7 +21,7 @@ const (
 
 func (s *physicalSource) connectWALSender(ctx context.Context) (*pgconn.PgConn, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		conn, err := primary.ConnectReplication(ctx, s.config.PrimaryDSN, false)
+		conn, err := primary.Transport{Wrap: rawsocket.Wrap}.ConnectReplication(ctx, s.config.PrimaryDSN, false)
 		if !primary.IsConnectionLimit(err) || attemptCount == maxWALSenderAttempts || !notify.Sleep(ctx, walSenderRetryInterval) {
 			return conn, err
 		}
