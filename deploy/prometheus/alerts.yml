@@ -40,6 +40,20 @@ groups:
         annotations:
           summary: "Relay {{ $labels.instance }} is disconnected from its source or behind it."
           action: Run slipstream status for the reason.
+      - alert: SlipstreamWalsenderSaturated
+        expr: avg_over_time(slipstream_relay_walsender_saturated[1m]) > 0.5
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The primary writes faster than the pgoutput walsender of relay {{ $labels.instance }} decodes."
+          action: Use --source wal if the primary allows it. Otherwise write less, or divide large jobs into paced transactions.
+      - alert: SlipstreamWalsenderNearLimit
+        expr: avg_over_time(slipstream_relay_walsender_utilization[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pgoutput walsender of relay {{ $labels.instance }} is busy for {{ $value | humanizePercentage }} of the time."
+          action: Plan a change to --source wal. At 100% the replicas fall behind, and a backlog already takes long to clear.
       - alert: SlipstreamRelayDiskFull
         expr: slipstream_relay_disk_full == 1
         labels: {severity: critical}

@@ -174,6 +174,8 @@ type RelayStatus struct {
 	// SlotRetainedBytes is the WAL that the slot retains, and SlotLimitBytes is max_slot_wal_keep_size.
 	SlotRetainedBytes int64 `json:"slot_retained_bytes"`
 	SlotLimitBytes    int64 `json:"slot_limit_bytes"`
+	// WALSender is zero unless the source is pgoutput.
+	WALSender WALSenderStatus `json:"walsender,omitzero"`
 	// Standbys are the hosts of the primary DSN other than the primary.
 	Standbys []StandbyStatus `json:"standbys,omitempty"`
 
@@ -183,6 +185,18 @@ type RelayStatus struct {
 	FollowerURLs []string `json:"follower_urls,omitempty"`
 	// MissingFollowerURLs are those of the nodes that have left within a week, unless an operator has had them forgotten.
 	MissingFollowerURLs []string `json:"missing_follower_urls,omitempty"`
+}
+
+// WALSenderStatus describes the process on the primary that runs pgoutput.
+type WALSenderStatus struct {
+	// IsSaturated is set if it is at least 1 s behind, and waits neither for WAL nor for the relay.
+	IsSaturated bool `json:"saturated"`
+	// Utilization is the share of the last 30 samples, one a second, in which it waited for neither.
+	Utilization float64 `json:"utilization"`
+	// BacklogBytes is the WAL that it has yet to decode.
+	BacklogBytes int64 `json:"backlog_bytes"`
+	// WaitEvent is the type and the name that pg_stat_activity shows, or empty if it is running.
+	WaitEvent string `json:"wait_event,omitempty"`
 }
 
 // RetentionStatus describes the log that a relay keeps for one node.

@@ -148,10 +148,15 @@ func listReasonNotes(reason, nextAction string) (notes []string) {
 	return notes
 }
 
+const highWALSenderUtilization = 0.8
+
 func listRelayNotes(status admin.RelayStatus) []string {
 	notes := listReasonNotes(status.Reason, status.NextAction)
 	if status.LogRestartReason != "" {
 		notes = append(notes, "reason for its last new log: "+status.LogRestartReason)
+	}
+	if utilization := status.WALSender.Utilization; utilization >= highWALSenderUtilization {
+		notes = append(notes, fmt.Sprintf("pgoutput's walsender was busy for %.0f%% of the last 30 s; at 100%% the replicas fall behind", 100*utilization))
 	}
 	for _, standby := range status.Standbys {
 		if standby.Ready {

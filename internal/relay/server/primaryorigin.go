@@ -52,6 +52,7 @@ type primaryOrigin struct {
 	capture    *captureMonitor
 	catalogs   *catalogPoller
 	standbys   standbyMonitor
+	walSender  walSenderMonitor
 	timelines  *primary.TimelineGuard
 	promotions *primary.PromotionMonitor
 
@@ -106,6 +107,7 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
 	status.UndescribedCommits = o.catalogs.countCommits()
+	status.WALSender = o.walSender.getStatus(time.Now())
 	status.Standbys = o.standbys.listStandbys(o.promotions)
 }
 
@@ -381,6 +383,10 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 	defer o.capture.setups.Wait()
 	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			var sampleErr error
+			if current := o.getIdentity(); current.Source == SourcePgoutput { // The poll's own writes would make the walsender busy.
+				sampleErr = o.walSender.takeSample(ctx, conn, current.getSlotName())
+			}
 			if err := o.checkStreamedDatabase(ctx, conn, f); err != nil {
 				return err
 			}
@@ -398,7 +404,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 					return err
 				}
 			}
-			return errors.Join(settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
+			return errors.Join(sampleErr, settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
 				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn),
 				o.replicaIdentities.Update(ctx, conn, pollInterval))
 		})

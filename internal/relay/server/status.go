@@ -86,13 +86,24 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(phase, "creating the replication slot and a new log", "Wait. The relay reads the write transactions that are open on the primary, or waits for those whose start no slot retains.")
 	case !isStreaming:
 		explain(phase, "checking the log and connecting to the source", "Wait.")
+	case delay > relay.SuspicionDelay && status.WALSender.IsSaturated:
+		explain(admin.RelayLagging, describeSaturation(status.WALSender),
+			"Use --source wal if the primary allows it. Otherwise write less, or divide large jobs into paced transactions. Another relay does not help.")
 	case delay > relay.SuspicionDelay && heartbeatErr != nil:
 		explain(admin.RelayLagging, heartbeatErr, "Check that the relay can connect to the primary and write slipstream.heartbeat.")
 	case delay > relay.SuspicionDelay:
 		explain(admin.RelayLagging, fmt.Sprintf("no heartbeat has come back for %s", delay.Round(time.Millisecond)),
-			"Check the connection to the primary and the relay's CPU and disk. With pgoutput, the walsender may be at its limit.")
+			"Check the connection to the primary and the relay's CPU and disk.")
 	}
 	return status
+}
+
+func describeSaturation(walSender admin.WALSenderStatus) string {
+	reason := fmt.Sprintf("pgoutput's walsender on the primary is saturated, and has %d bytes of WAL to decode", walSender.BacklogBytes)
+	if walSender.WaitEvent != "" {
+		reason += "; its latest wait event is " + walSender.WaitEvent
+	}
+	return reason
 }
 
 func (n *node) newRegistry() *prometheus.Registry {
@@ -134,6 +145,13 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("subscribers", "Connected replicas and relays.", func(s admin.RelayStatus) float64 { return float64(len(s.Subscribers)) })
 	addGauge("slot_retained_bytes", "WAL that the relay's slot retains on the primary.", func(s admin.RelayStatus) float64 { return float64(s.SlotRetainedBytes) })
 	addGauge("slot_limit_bytes", "The primary's max_slot_wal_keep_size, or 0 if it is unlimited or unknown.", func(s admin.RelayStatus) float64 { return float64(s.SlotLimitBytes) })
+	addGauge("walsender_utilization", "Share of the last 30 s in which pgoutput's walsender was busy.", func(s admin.RelayStatus) float64 { return s.WALSender.Utilization })
+	addGauge("walsender_saturated", "1 if pgoutput's walsender is busy and at least 1 s behind the primary.", func(s admin.RelayStatus) float64 {
+		if s.WALSender.IsSaturated {
+			return 1
+		}
+		return 0
+	})
 	addGauge("unready_standbys", "Standbys of the primary DSN whose promotion could make replicas seed again.", func(s admin.RelayStatus) float64 {
 		return float64(len(slices.DeleteFunc(s.Standbys, func(standby admin.StandbyStatus) bool { return standby.Ready })))
 	})

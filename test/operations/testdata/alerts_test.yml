@@ -63,6 +63,21 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
 
+  - name: a walsender is saturated or near its limit
+    interval: 15s
+    input_series:
+      - {series: 'slipstream_relay_walsender_saturated{instance="a"}', values: '1x10'}
+      - {series: 'slipstream_relay_walsender_saturated{instance="b"}', values: '0x6 1 0x3'}
+      - {series: 'slipstream_relay_walsender_utilization{instance="a"}', values: '0.9x60'}
+      - {series: 'slipstream_relay_walsender_utilization{instance="b"}', values: '0.7x60'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamWalsenderSaturated", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamWalsenderNearLimit", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
   - name: a relay's disk is full
     interval: 15s
     input_series:

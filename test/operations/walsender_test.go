@@ -1,0 +1,33 @@
+package operations
+
+import (
+	"strings"
+	"testing"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestStatusReportsASaturatedWALSender(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", ReplicaCount: -1,
+		Fixture: "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE person (id int PRIMARY KEY, mood mood)"})
+	// The walsender has to look up the label, so the lock keeps it in one change for as long as the test needs.
+	writer, blocker := c.ConnectPrimary(t), c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; INSERT INTO person VALUES (1, 'glad')")
+	pgtest.Exec(t, blocker, "BEGIN; LOCK pg_enum")
+	pgtest.Exec(t, writer, "COMMIT")
+	pgtest.WaitUntil(t, "status reports the saturation", func() bool {
+		result := runSlipstream(t, "status", "--admin-url", c.Relays[0].AdminURL())
+		return result.status == 1 && strings.Contains(result.stdout, "walsender on the primary is saturated") && strings.Contains(result.stdout, "Lock:relation")
+	})
+	if walSender := c.GetRelayStatus(t, 0).WALSender; walSender.Utilization == 0 || walSender.BacklogBytes == 0 {
+		t.Errorf("the walsender is %+v, expected a utilization and a backlog", walSender)
+	}
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	pgtest.WaitUntil(t, "the walsender has caught up", func() bool {
+		status := c.GetRelayStatus(t, 0)
+		return status.State == admin.RelayStreaming && !status.WALSender.IsSaturated
+	})
+}
