@@ -8,8 +8,18 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/tablestate"
 )
+
+// newMigratedFixture returns a store that has the functions which statements with raw arrays call. The migration drops the schema public.
+func newMigratedFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	pgtest.Exec(t, f.conn, "DROP TABLE item")
+	f.require(migration.MigrateStore(t.Context(), f.conn))
+	pgtest.Exec(t, f.conn, "CREATE SCHEMA IF NOT EXISTS public; CREATE TABLE item (part int)")
+	return f
+}
 
 // defineAccountTable returns the definition of a table account (id PRIMARY KEY, value).
 func (f *fixture) defineAccountTable(writer *session) *tableDefinition {
@@ -26,7 +36,7 @@ func (f *fixture) defineAccountTable(writer *session) *tableDefinition {
 
 func TestUpdateByAddressSurvivesOutdatedAddresses(t *testing.T) {
 	const rowCount = 5000 // The responses exceed the socket's buffer.
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newMigratedFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE account (id text PRIMARY KEY, value text); INSERT INTO account SELECT generate_series(1, %d), ''", rowCount))
 	writer := f.writeParts(ctx, 1)[0]
 	definition := f.defineAccountTable(writer)

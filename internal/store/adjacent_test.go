@@ -13,7 +13,7 @@ import (
 
 func TestUpdateAndDeleteOfAdjacentKeys(t *testing.T) {
 	const rowCount = 1000
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newMigratedFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, "CREATE TABLE account (id bigint PRIMARY KEY, value bigint); INSERT INTO account SELECT generate_series(0, 99999), -1")
 	writer := f.writeParts(ctx, 1)[0]
 	definition := f.defineAccountTable(writer)
@@ -55,7 +55,7 @@ func TestUpdateAndDeleteOfAdjacentKeys(t *testing.T) {
 }
 
 func TestAdjacentKeysUseAnIndexOfAnotherType(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
+	f, ctx := newMigratedFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, `CREATE TABLE account (id int NOT NULL, value int); CREATE UNIQUE INDEX ON account (id oid_ops);
 		INSERT INTO account SELECT generate_series(0, 9999), -1`)
 	writer := f.writeParts(ctx, 1)[0]

@@ -3,12 +3,14 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/sqltext"
 )
 
 // The primary compresses a value before it logs any of it, and pglz takes a second for 25 MB. A store that did the same
@@ -17,6 +19,8 @@ const (
 	minFastCompressionBytes = 512 << 10
 	// An index entry with a value of over maxShortValueBytes may fit only with the primary's method.
 	maxShortValueBytes = 256
+	// The server compresses no value of a row that is much smaller than minCompressedRowBytes.
+	minCompressedRowBytes = 1500
 )
 
 var (
@@ -52,4 +56,24 @@ func (s *session) addWithCompression(operation *rowset.Operation, add func()) {
 	s.pipeline.addStatement(fastCompressionStatement, anyRowCount, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, parameters[index]...) })
 	add()
 	s.pipeline.addStatement(defaultCompressionStatement, anyRowCount, nil)
+}
+
+// formatKeptValue returns what an update assigns to a column in place of value. The log repeats an unchanged value that is compressed inside its row,
+// and decompressing the old one for a comparison is much cheaper than compressing the new one. A value of another method than the present one is replaced.
+func (d *tableDefinition) formatKeptValue(assigned column, value string) string {
+	var comparison string
+	switch assigned.Type {
+	case pgtype.TextOID:
+		comparison = `target.%[1]s COLLATE "C" = %[2]s`
+	case pgtype.ByteaOID:
+		comparison = "target.%[1]s = %[2]s"
+	case pgtype.JSONOID, pgtype.JSONBOID:
+		comparison = "slipstream.has_equal_bytes(target.%[1]s, %[2]s)"
+	default: // A cast to a domain or a modifier would decompress the old value.
+		return value
+	}
+	return fmt.Sprintf(`CASE WHEN pg_column_compression(target.%[1]s) IS NOT NULL AND pg_column_compression(target.%[1]s) = (
+			SELECT CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' ELSE current_setting('default_toast_compression') END
+			FROM pg_attribute WHERE attrelid = %[3]d::oid AND attname = %[4]s AND attstorage IN ('x', 'm'))
+		AND `+comparison+" THEN target.%[1]s ELSE %[2]s END", assigned.QuotedName, value, d.storeOID, sqltext.QuoteLiteral(assigned.Name))
 }

@@ -2,11 +2,9 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,14 +17,6 @@ import (
 )
 
 const (
-	// minCopyRows is the row count from which COPY is faster than INSERT, whose plan is cached.
-	minCopyRows = 24
-	// From minCopyBytes on it is also faster for fewer rows, because the server copies their values less often.
-	minCopyBytes = 1 << 20
-	// COPY allocates a slot for each of its first 1,000 rows, at a cost that grows with the square of
-	// their number. So fewer than minWholeCopyRows are divided among statements of at most maxCopyPieceRows.
-	maxCopyPieceRows = 250
-	minWholeCopyRows = 2000
 	// positionOID is the type pg_lsn.
 	positionOID = 3220
 	// maxDeletedTableBytes is the size up to which a truncation runs as a DELETE, which readers
@@ -61,9 +51,6 @@ func newPlannerStatement(settings map[string]string) *statement {
 	}
 	return &statement{description: "configure the planner", sql: "SELECT " + strings.Join(calls, ", ")}
 }
-
-// valuesPool keeps the memory of hundreds of idle sessions small.
-var valuesPool = sync.Pool{New: func() any { return new([]change.Value) }}
 
 // session implements apply.Session.
 type session struct {
@@ -170,86 +157,6 @@ func (s *session) beginRowWork() {
 		s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
 		s.hasCatalogPlanner = false
 	}
-}
-
-func (s *session) addInsert(operation *rowset.Operation) {
-	definition, rowCount := operation.Table.Definition.(*tableDefinition), len(operation.Rows)
-	if !definition.isShadow {
-		s.store.inserts.RecordInsert(definition.storeOID, operation)
-	}
-	if definition.copyStatement == nil || definition.hasViolatedModifier() ||
-		rowCount < minCopyRows && len(definition.columns) > 0 && operation.CountBytes() < minCopyBytes {
-		s.addArrayStatement(operation, byKey, nil)
-		return
-	}
-	pieceCount := 1
-	if rowCount < minWholeCopyRows {
-		pieceCount += rowCount / maxCopyPieceRows
-	}
-	for piece := range pieceCount {
-		s.pipeline.addCopy(definition.copyStatement, len(definition.columns), operation.Rows[rowCount*piece/pieceCount:rowCount*(piece+1)/pieceCount])
-	}
-}
-
-// addArrayStatement queues an operation as a statement with one array per column.
-func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMethod, addresses []uint64) *expectation {
-	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
-	// values holds each row's key columns and then its columns. The builder has validated the tuples.
-	pooled := valuesPool.Get().(*[]change.Value)
-	defer valuesPool.Put(pooled)
-	values, rowCount := (*pooled)[:0], 0
-	for _, row := range rows {
-		values, _ = row.Key.Split(values)
-		if operation.Kind != rowset.Delete || len(definition.key) == 0 {
-			values, _ = row.Values.Split(values)
-		}
-		rowCount += max(row.Count, 1)
-	}
-	defer clear(values)
-	*pooled = values
-	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated {
-		rowCount = anyRowCount
-	}
-	prepared := definition.findStatement(statementKey{
-		operation.Kind, operation.Unchanged, lookup,
-		s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion, s.store.config.AmbiguousKeys.hasTable(definition.storeOID),
-	})
-	return s.addRowStatement(prepared, rowCount, func(index int) {
-		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
-		// A one-dimensional array: dimensions, flags, element type, length, lower bound.
-		for _, field := range [...]uint32{1, 0, parameter.elementType, uint32(len(rows)), 1} {
-			buffer = binary.BigEndian.AppendUint32(buffer, field)
-		}
-		for index, stride := 0, len(values)/len(rows); index < len(rows); index++ {
-			switch parameter.valueIndex {
-			case countValueIndex:
-				buffer = appendBigint(buffer, rows[index].Count)
-			case rowIndexValueIndex:
-				buffer = appendBigint(buffer, index)
-			case addressValueIndex:
-				buffer = appendAddress(buffer, addresses[index])
-			default:
-				buffer = s.pipeline.appendValue(buffer, values[index*stride+parameter.valueIndex])
-			}
-		}
-		s.pipeline.buffer = buffer
-	})
-}
-
-// addRowStatement is pipeline.addStatement with the planner settings that added needs. The server may plan it again at any execution.
-func (s *session) addRowStatement(added *rowStatement, expectedRowCount int, appendParameter func(index int)) *expectation {
-	if !added.needsIndexOrder {
-		return s.pipeline.addStatement(&added.statement, expectedRowCount, appendParameter)
-	}
-	s.pipeline.addStatement(indexOrderPlannerStatement, anyRowCount, nil)
-	index := len(s.pipeline.expectations)
-	s.pipeline.addStatement(&added.statement, expectedRowCount, appendParameter)
-	s.pipeline.addStatement(sortPlannerStatement, anyRowCount, nil)
-	return &s.pipeline.expectations[index]
-}
-
-func appendBigint(buffer []byte, value int) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, 8), uint64(value))
 }
 
 // beginCatalogWork opens a transaction, if necessary, with the ordinary planner.

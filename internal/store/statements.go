@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/store/rawarray"
 	"slipstream/internal/storedvalue"
 )
 
@@ -43,18 +44,36 @@ const (
 	listOtherGenerated
 )
 
+func (m lookupMethod) writesRows() bool { return m <= byAddress }
+
+// rawTypes selects the parameters that are raw arrays. Each costs the server about 10 µs for each execution.
+type rawTypes uint8
+
+const (
+	noRawTypes rawTypes = iota
+	rawDocuments
+	allRawTypes
+)
+
+func (t rawTypes) hasType(elementType uint32) bool {
+	return (t == allRawTypes || t == rawDocuments && elementType == pgtype.JSONBOID) && rawarray.IsRaw(elementType)
+}
+
 // rowStatement takes one array per column, so one plan serves any number of rows.
 type rowStatement struct {
 	statement
 	parameters []arrayParameter
 	// needsIndexOrder is set if the statement has to be planned under indexOrderPlannerStatement.
 	needsIndexOrder bool
+	rawTypes        rawTypes
 }
 
 type arrayParameter struct {
 	// valueIndex counts a row's key columns first and then, unless the row has only a key, its columns.
 	valueIndex  int
 	elementType uint32
+	// array is the expression for the parameter.
+	array string
 }
 
 type statementKey struct {
@@ -65,6 +84,9 @@ type statementKey struct {
 	allowsLaterArrayKeys bool
 	// isKeyAmbiguous is set for a table of AmbiguousKeys.
 	isKeyAmbiguous bool
+	rawTypes       rawTypes
+	// keepsCompressedValues is set for an update that uses formatKeptValue.
+	keepsCompressedValues bool
 }
 
 func (d *tableDefinition) findStatement(key statementKey) *rowStatement {
@@ -81,8 +103,11 @@ func (d *tableDefinition) findStatement(key statementKey) *rowStatement {
 
 // addColumn adds a parameter for a column and returns the expression for one of its values.
 func (r *rowStatement) addColumn(source column, valueIndex int) string {
-	r.parameters = append(r.parameters, arrayParameter{valueIndex, source.ElementType})
-	r.parameterTypes = append(r.parameterTypes, source.ArrayType)
+	array, parameterType := fmt.Sprint("$", len(r.parameters)+1), source.ArrayType
+	if r.rawTypes.hasType(source.ElementType) {
+		array, parameterType = fmt.Sprintf("slipstream.view_array(%s, -1, false, '{}'::%s[])", array, rawarray.GetTypeName(source.ElementType)), pgtype.ByteaOID
+	}
+	r.parameters, r.parameterTypes = append(r.parameters, arrayParameter{valueIndex, source.ElementType, array}), append(r.parameterTypes, parameterType)
 	value := fmt.Sprintf("source.value_%d", len(r.parameters))
 	if source.IsStored {
 		value = storedvalue.FormatParse(value, "SELECT NULL::"+source.TypeName+" LIMIT 0", source.Length)
@@ -96,14 +121,14 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 // formatSource returns the parameters as rows. In a select list, unnest does not materialize them.
 func (r *rowStatement) formatSource() string {
 	arrays := make([]string, len(r.parameters))
-	for index := range arrays {
-		arrays[index] = fmt.Sprintf("unnest($%d) AS value_%[1]d", index+1)
+	for index, parameter := range r.parameters {
+		arrays[index] = fmt.Sprintf("unnest(%s) AS value_%d", parameter.array, index+1)
 	}
 	return "(SELECT " + strings.Join(arrays, ", ") + ") AS source"
 }
 
 func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
-	built, kind := &rowStatement{}, key.kind
+	built, kind := &rowStatement{rawTypes: key.rawTypes}, key.kind
 	built.table = d.id
 	switch {
 	case key.lookup == prefetchByKey:
@@ -152,7 +177,7 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 		condition = fmt.Sprintf("target.ctid = %s AND (%s) IS TRUE", built.addColumn(addressColumn, addressValueIndex), condition)
 	}
 	if key.lookup == byKeyScan {
-		condition += fmt.Sprintf(" AND target.%s = ANY ($1)", d.columns[d.key[0]].QuotedName)
+		condition += fmt.Sprintf(" AND target.%s = ANY (%s)", d.columns[d.key[0]].QuotedName, built.parameters[0].array)
 	}
 	results, returning := "target.ctid", "" // An index-only scan could read the whole index.
 	if key.lookup == byKeyReturningAddress || key.lookup == byAddress {
@@ -164,6 +189,9 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 	for index, assigned := range d.columns {
 		if (key.unchanged == "" || key.unchanged[index] == 0) && (key.kind == rowset.Move || !slices.Contains(d.key, index)) {
 			newValues[index] = d.addAssignedColumn(built, index, len(d.key)+index)
+			if key.keepsCompressedValues {
+				newValues[index] = d.formatKeptValue(assigned, newValues[index])
+			}
 			assignments = append(assignments, assigned.QuotedName+" = "+newValues[index])
 		}
 	}

@@ -3,6 +3,14 @@
 CREATE OR REPLACE FUNCTION slipstream.read_array_bytes(anyarray) RETURNS bytea LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
 CREATE OR REPLACE FUNCTION slipstream.build_array(bytea, anyarray) RETURNS anyarray LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
 
+-- build_array for apply (internal/store/rawarray). With the modifier -1, varchar returns its argument without a copy. Each statement searches
+-- the list of built-in functions for this name, in which it comes much earlier than byteasend.
+CREATE OR REPLACE FUNCTION slipstream.view_array(bytea, modifier integer, is_explicit boolean, anyarray) RETURNS anyarray
+    LANGUAGE internal IMMUTABLE STRICT AS 'varchar';
+
+-- Both arguments must have a type of variable length.
+CREATE OR REPLACE FUNCTION slipstream.has_equal_bytes(anyelement, anyelement) RETURNS boolean LANGUAGE internal IMMUTABLE STRICT AS 'byteaeq';
+
 -- length is that of the type in pg_type.
 CREATE OR REPLACE FUNCTION slipstream.decode_stored_bytes(encoded text, stored_type regtype, length integer) RETURNS bytea
     LANGUAGE plpgsql STABLE STRICT AS $$
@@ -35,6 +43,6 @@ BEGIN
         PLACING substr(slipstream.read_array_bytes(sample), 9, 4) FROM 9), sample);
 END $$;
 
-REVOKE ALL ON FUNCTION slipstream.read_array_bytes, slipstream.build_array, slipstream.decode_stored_bytes,
+REVOKE ALL ON FUNCTION slipstream.read_array_bytes, slipstream.build_array, slipstream.view_array, slipstream.has_equal_bytes, slipstream.decode_stored_bytes,
     slipstream.parse_stored_value, slipstream.parse_stored_array FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION slipstream.read_array_bytes TO slipstream_superusers;
