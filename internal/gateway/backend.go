@@ -139,6 +139,8 @@ type backend struct {
 	unreportedStatements []string
 	// areIdleTimersStopped is set from stopIdleTimers to the next request.
 	areIdleTimersStopped bool
+	// planEpoch is that of the snapshots under which its cached plans were made, or 0 before the first one.
+	planEpoch uint64
 }
 
 // queue adds a message and returns its request, which is valid until the next one is queued.

@@ -364,9 +364,23 @@ func (s *session) openReadingBlock(next *block, snapshotID string) {
 	}
 	s.replaceBlock(next)
 	s.server.metrics.importedSnapshots.Inc()
-	if current != nil && current.isImportable || s.replayPrologue() {
+	if s.discardOtherPlans(next) && (current != nil && current.isImportable || s.replayPrologue()) {
 		s.transaction.prologue = nil
 	}
+}
+
+// discardOtherPlans follows the import of a block's snapshot, and drops the block if that fails. Guards run only in planning,
+// so a plan is invalid under a snapshot of another plan epoch, and under a shared one, which can be older than the plan.
+func (s *session) discardOtherPlans(current *block) bool {
+	b, epoch := &s.backend, current.lease.GetPlanEpoch()
+	if current.isShared || b.planEpoch != epoch && b.planEpoch != 0 {
+		if b.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard); !s.drain() {
+			s.rollbackBlock()
+			return false
+		}
+	}
+	b.planEpoch = epoch
+	return true
 }
 
 // replayPrologue repeats the transaction's earlier statements in a new block, or drops that block.
@@ -416,11 +430,6 @@ func (s *session) importClientSnapshot(snapshotID string) {
 		return
 	}
 	s.openReadingBlock(next, snapshotID)
-	// Guards run only in planning, and the session's plans may be from a newer snapshot.
-	s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
-	if !s.drain() {
-		s.rollbackBlock()
-	}
 }
 
 // verifyBlock checks what the block's queries may have done inside functions, and reads the settings.

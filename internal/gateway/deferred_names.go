@@ -110,7 +110,7 @@ func (s *session) waitForDeferredDefinitions(analyzed *statement.Statement) {
 
 // waitForDeferredChanges fails the group if the statement has already waited for as long as it would for a barrier.
 func (s *session) waitForDeferredChanges(names *snapshot.DeferredNames) {
-	timeout := max(s.getRequirement(snapshot.AnyStaleness).WaitTimeout, snapshot.MinBarrierWait) - snapshot.Now().Sub(s.getStatementStart())
+	timeout := s.getSchemaChangeTimeout() - snapshot.Now().Sub(s.getStatementStart())
 	if timeout <= 0 {
 		s.fail(errDeferredChanges)
 	} else if s.releaseLocks(); s.drain() {

@@ -29,7 +29,7 @@ type interruption struct {
 // It is safe on any goroutine and does not block.
 func (b *block) Interrupt(cause error) {
 	resolvable := conflictNone
-	if revoked, ok := errors.AsType[*snapshot.RevokedError](cause); ok && revoked.FollowsBarrier {
+	if revoked, ok := errors.AsType[*snapshot.RevokedError](cause); ok && revoked.IsConflict {
 		resolvable = conflictSchemaChange
 	}
 	b.interrupt(convertError(cause), resolvable)

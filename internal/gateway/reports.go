@@ -236,6 +236,8 @@ func (s *session) refuse(code, message string, isTransient bool) {
 	refusal := &pgwire.Error{Code: code, Message: message}
 	if code == pgerrcode.SerializationFailure {
 		refusal.Hint = "Retry the transaction."
+	} else if code == refreshGuardCode {
+		refusal.Code = pgerrcode.ObjectNotInPrerequisiteState
 	}
 	if s.checkInterruption() && isTransient {
 		s.noteGuardConflict(code)

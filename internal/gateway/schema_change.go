@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -19,6 +18,8 @@ import (
 const (
 	// guardConstraint is the constraint name in the errors of the store's guards that a newer snapshot can pass.
 	guardConstraint = "slipstream_guard"
+	// refreshGuardCode is the SQLSTATE of a guard for conflictRefresh. The client gets that of any other copy.
+	refreshGuardCode = pgerrcode.ObjectInUse
 	// copyPollInterval is the time between two attempts to read a table that is being copied.
 	copyPollInterval = 20 * time.Millisecond
 )
@@ -37,6 +38,8 @@ const (
 	conflictNone conflict = iota
 	conflictSchemaChange
 	conflictTableCopy
+	// conflictRefresh is the copy after a concurrent refresh, for which a query waits as long as for a schema change.
+	conflictRefresh
 	// conflictRequirement is an error on a snapshot that may miss a requirement of the statement.
 	conflictRequirement
 )
@@ -48,7 +51,7 @@ func (s *Server) InterruptReader(processID uint32) bool {
 		return false
 	}
 	if blocking := reader.block.Load(); blocking != nil && blocking.lease != nil {
-		blocking.Interrupt(blocking.lease.DescribeConflict())
+		blocking.Interrupt(snapshot.ErrConflict)
 	} else if blocking != nil {
 		blocking.Interrupt(errBlockingLock)
 	}
@@ -209,10 +212,15 @@ func (s *session) checkInterruption() bool {
 
 // noteGuardConflict notes that the first error of a group, with code, is a guard's that a newer snapshot can pass.
 func (s *session) noteGuardConflict(code string) {
-	if s.attempt.conflict = conflictTableCopy; code == pgerrcode.SerializationFailure {
+	switch code {
+	case pgerrcode.SerializationFailure:
 		s.attempt.conflict = conflictSchemaChange
+	case refreshGuardCode:
+		s.attempt.conflict = conflictRefresh
+	default:
+		s.attempt.conflict = conflictTableCopy
 	}
-	s.router.awaitsTableCopy = s.attempt.conflict == conflictTableCopy
+	s.router.awaitsTableCopy = s.attempt.conflict != conflictSchemaChange
 }
 
 // checkPrivilegeError takes a denied privilege for a conflict while the store lacks a part of a commit. It may have that
@@ -222,45 +230,4 @@ func (s *session) checkPrivilegeError(code string) {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}
-}
-
-// resolveConflict queues an attempt that failed in a conflict again on a newer snapshot, and reports whether it has.
-func (s *session) resolveConflict() bool {
-	a, t := &s.attempt, &s.transaction
-	if a.state != attemptRepeatable || a.conflict == conflictNone || s.fatalError != nil {
-		return false
-	}
-	if a.conflict == conflictRequirement {
-		return s.repeatFailedQuery(a.failedRequirements)
-	}
-	if s.block.Load().getLease() == nil {
-		return false
-	}
-	if t.firstConflictAt.IsZero() {
-		t.firstConflictAt = time.Now()
-	}
-	requirement, outdated := s.getRequirement(s.getDefaultMaxStaleness()), s.block.Load().lease
-	timeout, delay := max(requirement.WaitTimeout, snapshot.MinBarrierWait), time.Duration(0)
-	if a.conflict == conflictTableCopy {
-		timeout, delay = requirement.WaitTimeout, copyPollInterval
-	}
-	remaining := timeout - time.Since(t.firstConflictAt)
-	isDeferred := s.block.Load().getInterruption() == errDeferredChanges
-	waitForSnapshot := func(ctx context.Context) error {
-		if isDeferred {
-			s.server.config.Publisher.WaitForDeferredChanges(ctx, outdated.GetDeferredNames(), remaining)
-			return context.Cause(ctx)
-		}
-		select {
-		case <-time.After(min(delay, remaining)):
-			outdated.WaitUntilSuperseded(ctx, remaining-delay) // After a timeout the last attempt gives the error.
-		case <-ctx.Done():
-		}
-		return context.Cause(ctx)
-	}
-	return remaining > 0 && s.repeatAttempt(requirement, func() {
-		if err := s.runWait(waitForSnapshot); err != nil {
-			s.fail(convertError(err))
-		}
-	})
 }

@@ -9,10 +9,14 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-func TestLockHolderStartsAgainOnlyIfItFollowedTheBarrier(t *testing.T) {
+func TestLockHolderStartsAgainUnlessItHasSentARow(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	earlier, later := r.connect(), r.connect("options='-c slipstream.wait_timeout=1min'")
+	const waitsLong = "options='-c slipstream.wait_timeout=1min'"
+	earlier, later, answered := r.connect(waitsLong), r.connect(waitsLong), r.connect()
+	answered.expect("BEGIN; TABLE counter", "1 T")
+	answered.send(&pgproto3.Query{String: "SELECT pg_sleep(600)"})
+	r.waitUntilRunning(answered)
 	const sleepUnlessChanged = "SELECT value FROM counter, pg_sleep(600 * (2 - value))"
 	earlier.send(&pgproto3.Query{String: sleepUnlessChanged})
 	r.waitUntilRunning(earlier)
@@ -23,12 +27,13 @@ func TestLockHolderStartsAgainOnlyIfItFollowedTheBarrier(t *testing.T) {
 	later.send(&pgproto3.Parse{Name: "named", Query: sleepUnlessChanged}, &pgproto3.Bind{PreparedStatement: "named"}, &pgproto3.Execute{}, &pgproto3.Sync{})
 	r.waitUntilRunning(later)
 
-	if !r.server.InterruptReader(earlier.conn.PID()) || !r.server.InterruptReader(later.conn.PID()) || r.server.InterruptReader(r.admin.PgConn().PID()) {
+	if !r.server.InterruptReader(answered.conn.PID()) || !r.server.InterruptReader(earlier.conn.PID()) || !r.server.InterruptReader(later.conn.PID()) || r.server.InterruptReader(r.admin.PgConn().PID()) {
 		t.Error("InterruptReader must report true for exactly the clients' backends")
 	}
 	r.exec("TRUNCATE counter; INSERT INTO counter VALUES (2)")
 	r.publish()
-	earlier.expectResponse("query from before the barrier", "!40001 I", "!40001 closed")
+	answered.expectResponse("query of a transaction that has sent a row", "!40001 E", "!40001 closed")
+	earlier.expectResponse("query from before the barrier", "2 I")
 	if actual, expected := later.receive(true), "ParseComplete BindComplete 2 [SELECT 1] T"; actual != expected {
 		t.Errorf("query from after the barrier: got %q, expected %q", actual, expected)
 	}

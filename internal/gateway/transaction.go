@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -25,8 +24,7 @@ type transaction struct {
 	// interruption is the error of a block that was ended between statements, until it is sent.
 	interruption *pgwire.Error
 
-	// firstConflictAt is when its first attempt failed in a conflict, or zero.
-	firstConflictAt time.Time
+	conflicts conflictHistory
 
 	// prologue holds the settings and savepoints made before the first query. An import must come
 	// first in the store's transaction, so they are made again after it.

@@ -178,5 +178,7 @@ func (s *supervisor) runMaintenance(ctx context.Context) error {
 	defer cancel()
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, s.config.PrimaryDSN) }
 	requests.Go(func() { schema.RequestUncheckedDefinitions(ctx, s.connectDatabase, connectPrimary, s.logger) })
-	return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger)
+	options := s.config.Schema
+	options.Snapshots = s.publisher
+	return schema.RunMaintenance(ctx, s.connectDatabase, options, s.logger)
 }

@@ -18,6 +18,9 @@ import (
 // SnapshotControl keeps readers from seeing the store while it lacks the changes of an uncaptured commit, and from using additions on older snapshots.
 type SnapshotControl interface {
 	RecordVisibilityChanges([]change.VisibilityChange)
+	// BeginPlanEpoch precedes the commit of a change whose effect the planner derives from the reader's snapshot.
+	BeginPlanEpoch()
+	GetPlanEpochs() (oldest, latest uint64)
 	Suspend(lacksRoleChanges bool)
 	Resume()
 }

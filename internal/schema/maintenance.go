@@ -41,9 +41,11 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		defer close(guardsDone)
 		var foreignKeySchedule searchSchedule
 		isRetried := map[extensionFailure]bool{}
+		releaser := partitionReleaser{}
 		var guardSchedule catalogscan.Schedule // Each sequence has a guard.
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(setDefaultCompression(ctx, s), s.exec(ctx, "SELECT slipstream.drop_retired_files()"), addPlannerForeignKeys(ctx, s, &foreignKeySchedule),
+			return errors.Join(releaser.releaseUnusedPartitions(ctx, s, options.Snapshots),
+				setDefaultCompression(ctx, s), s.exec(ctx, "SELECT slipstream.drop_retired_files()"), addPlannerForeignKeys(ctx, s, &foreignKeySchedule),
 				guardSchedule.RunIfDue(ctx, s.conn, func() error {
 					return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s), deleteRetiredGuards(ctx, s), retryExtensionFailures(ctx, s, options, isRetried))
 				}))

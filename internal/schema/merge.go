@@ -132,6 +132,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		if o != nil {
 			r.markDropped(o)
 		}
+		if e.Class == description.ClassInheritance && e.Definition["isConcurrent"] != nil {
+			r.concurrentDetaches = append(r.concurrentDetaches, o)
+		}
 		if err == nil && e.Class == description.ClassFunction {
 			if o, err = r.find(ctx, description.ObjectKey{Class: description.ClassBuiltin, OID: e.OID}); o != nil {
 				o.isDropped = true
@@ -197,7 +200,8 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		r.touchTable(o.OID).isRewritten = true // The text of MissingValue lacks a declaration.
 	}
 	if o.Class == description.ClassReplication && isWritten {
-		r.touchTable(o.OID).isRepublished = true
+		table := r.touchTable(o.OID)
+		table.isRepublished, table.isRefreshedConcurrently = true, e.IsConcurrentRefresh
 	}
 	return nil
 }

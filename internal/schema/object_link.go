@@ -24,9 +24,6 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || isLinked {
 		return err
 	}
-	if err := cmp.Or(r.prepareChange(ctx, child), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {
-		return err
-	}
 	// Attaching locks and scans the default partition.
 	defaults, err := r.load(ctx, `class = 'relation' AND oid = ANY (ARRAY(SELECT oid FROM slipstream.object
 		WHERE sub = $1 AND definition ->> 'bound' = 'DEFAULT'))`, parent.OID)
@@ -37,11 +34,8 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 		return err
 	}
 	// With a default partition, the new bounds would exclude rows that an older snapshot has there.
-	if r.barrier != nil && r.options.Snapshots != nil && child.creator == r.payload.XID && (len(defaults) == 0 || link.Bound == "DEFAULT") {
-		if r.newChildren == nil {
-			r.newChildren = map[uint32]*object{}
-		}
-		r.newChildren[child.OID] = child
+	if err := cmp.Or(r.prepareAttachment(ctx, child, len(defaults) == 0 || link.Bound == "DEFAULT"), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {
+		return err
 	}
 	var childName, parentName string
 	if err := r.conn.QueryRow(ctx, "SELECT $1::oid::regclass::text, $2::oid::regclass::text", child.storeOID, parent.storeOID).Scan(&childName, &parentName); err != nil {
@@ -49,8 +43,10 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	}
 	if link.Bound != "" {
 		statement := fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", parentName, childName, link.Bound)
-		_, err := r.conn.Exec(ctx, "SELECT slipstream.attach_without_scan($1, $2, $3)", statement, parent.storeOID, child.storeOID)
-		return err
+		return r.attachBesideRetainedPartition(ctx, parent, link.Bound, func() error {
+			_, err := r.conn.Exec(ctx, "SELECT slipstream.attach_without_scan($1, $2, $3)", statement, parent.storeOID, child.storeOID)
+			return err
+		})
 	}
 	// A child can have dropped NOT NULL after it began to inherit.
 	return r.exec(ctx, `UPDATE pg_attribute SET attnotnull = false WHERE attrelid = %d AND attnotnull AND attnum > 0
@@ -59,7 +55,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 }
 
 func (r *reconciler) isLinked(ctx context.Context, parent, child *object) (bool, error) {
-	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = $2)",
+	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = $2 AND NOT inhdetachpending)",
 		child.storeOID, parent.storeOID)
 }
 
@@ -70,6 +66,9 @@ func (r *reconciler) dropLink(ctx context.Context, parent, link *object) error {
 		return err
 	}
 	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || !isLinked {
+		return err
+	}
+	if isRetained, err := r.retainPartition(ctx, parent, child, link); err != nil || isRetained {
 		return err
 	}
 	if err := cmp.Or(r.excludeReaders(ctx, parent), r.excludeReaders(ctx, child), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {

@@ -26,12 +26,21 @@ type readerExclusion struct {
 	// implicitChanges holds the catalog of each object of excludeImplicitUsers, by its OID in the store. formerUsers are its users before the change.
 	implicitChanges map[uint32]string
 	formerUsers     []change.VisibilityChange
-	// newChildren holds, by OID, the new tables that older snapshots may scan through a parent, where they find no rows.
+	// newChildren holds, by OID, the new or empty tables that older snapshots may scan through a parent, where they find no rows.
 	newChildren map[uint32]*object
+	// concurrentDetaches are the links that DETACH PARTITION CONCURRENTLY has dropped.
+	concurrentDetaches []*object
+	// mayRetainPartitions is set unless slipstream.retained_partition is empty.
+	mayRetainPartitions bool
 }
 
 // excludeReaders precedes a change of o that the readers on older snapshots must not see.
 func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
+	if o.Class == description.ClassRelation && o.isTable() {
+		if err := r.releaseLinkedPartitions(ctx, o); err != nil {
+			return err
+		}
+	}
 	switch {
 	case r.barrier == nil || o.creator == r.payload.XID:
 		return nil
@@ -91,6 +100,28 @@ func (r *reconciler) excludeAllReaders(ctx context.Context) error {
 	barrier := r.barrier
 	r.barrier = nil
 	return barrier(ctx, change.BarrierScope{IsGlobal: true})
+}
+
+// prepareAttachment is prepareChange for a table that gets a parent. Older snapshots may go on reading that parent if the child has no row
+// in any of them, and keepsRouting says that no row of theirs now belongs to it.
+func (r *reconciler) prepareAttachment(ctx context.Context, child *object, keepsRouting bool) (err error) {
+	isEmpty, keepsReaders := child.creator == r.payload.XID, keepsRouting && r.barrier != nil && r.options.Snapshots != nil
+	if keepsReaders && !isEmpty && child.isLeaf() {
+		if isEmpty, err = pgclient.QueryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM slipstream.table_state JOIN pg_class c ON c.oid = store_oid
+			WHERE id = $1 AND state = 'ready' AND NOT relhassubclass AND pg_relation_size(store_oid) = 0)`, child.OID); err != nil {
+			return err
+		}
+	}
+	if !keepsReaders || !isEmpty {
+		return r.prepareChange(ctx, child)
+	} else if r.newChildren == nil {
+		r.newChildren = map[uint32]*object{}
+	}
+	if r.newChildren[child.OID] = child; child.creator == r.payload.XID {
+		return r.prepareChange(ctx, child)
+	}
+	r.touchTable(child.OID).isAltered = true
+	return r.releaseLinkedPartitions(ctx, child)
 }
 
 // areReadersExcluded reports whether a further change of table costs its readers nothing.

@@ -142,6 +142,8 @@ type reconciler struct {
 // tableChange is what one reconciliation has learned about a relation.
 type tableChange struct {
 	isRewritten, isEmpty, isAbsent, isBusy, isRepublished, isWrittenByScript, hasOutdatedValues bool
+	// isRefreshedConcurrently can accompany isRepublished.
+	isRefreshedConcurrently bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
 	// status, unless it is zero, is the result of loadStatus.
@@ -163,7 +165,7 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
+		r.checkStoreVersion, r.lockRetainedPartitions, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.followLibraries,
 		r.completeTypeOIDs, r.recordIndexedFunctions, r.reconcileRoles,
 		r.prepareDisplay, r.dropMemberPlaceholders, r.updateExtensions, r.prepareTableBatch, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
 		r.reconcileObjects, r.createMemberPlaceholders,

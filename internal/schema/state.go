@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -216,7 +217,7 @@ func (r *reconciler) decideStatus(table *object, refusal tablestate.Refusal, old
 		Changes: tablestate.Changes{
 			IsEmpty: touched.isEmpty, IsAbsent: touched.isAbsent, HasUnreliableLog: touched.isBusy, IsAltered: touched.isAltered,
 			IsRewritten: touched.isRewritten, IsRepublished: touched.isRepublished, IsWrittenByScript: touched.isWrittenByScript,
-			HasOutdatedValues: touched.hasOutdatedValues,
+			HasOutdatedValues: touched.hasOutdatedValues, IsRefreshedConcurrently: touched.isRefreshedConcurrently && r.options.Snapshots != nil,
 		},
 	})
 }
@@ -259,6 +260,10 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	}
 	status := r.decideStatus(table, parts.findRefusal(table, isSelected), old)
 	isRestarted := status.Generation != old.Generation
+	if isRestarted && status.Cause.KeepsOlderSnapshots() && r.options.Snapshots != nil {
+		r.options.Snapshots.BeginPlanEpoch()
+		return cmp.Or(r.saveTable(ctx, table, &parts, isSelected, status), r.exec(ctx, "SELECT slipstream.keep_guard(%d, %d)", table.storeOID, old.Generation))
+	}
 	if isRestarted && table.isLeaf() && (old.State == tablestate.Ready || old.State == tablestate.Copying) {
 		if err := r.excludeReaders(ctx, table); err != nil {
 			return err

@@ -39,7 +39,7 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	for _, table := range tables {
 		group.Go(func() (err error) {
 			if table.hasRows() {
-				err = l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()))
+				err = l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE, TRUNCATE false) "+table.QualifiedName()))
 			}
 			if err == nil && !table.isChanged.Load() {
 				l.recorder.add(table.newRecord(stageFinished))

@@ -156,7 +156,13 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 	table.generatedSum.Store(0)
 	table.fieldSum.Store(0)
 	err := l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
-		if mayHaveRows {
+		keepsOlderSnapshots := l.isLive && table.Cause.KeepsOlderSnapshots()
+		if keepsOlderSnapshots {
+			// The lock waits for the last write of an abandoned copy, but for no reader.
+			if _, err := target.conn.Exec(ctx, fmt.Sprintf("LOCK ONLY %[1]s IN EXCLUSIVE MODE; DELETE FROM ONLY %[1]s", target.QualifiedName())); err != nil {
+				return fmt.Errorf("delete its old rows: %w", err)
+			}
+		} else if mayHaveRows {
 			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
 			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
 				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
@@ -167,7 +173,7 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 				return err
 			}
 		}
-		if l.isLive && len(table.Ranges) > 1 {
+		if l.isLive && len(table.Ranges) > 1 && !keepsOlderSnapshots {
 			if err := schema.DropPlainIndexes(ctx, target.conn, target.Table); err != nil {
 				return fmt.Errorf("drop the indexes that are built after the copy: %w", err)
 			}

@@ -15,8 +15,10 @@ const (
 	barrierGraceTime = 200 * time.Millisecond
 	// MinBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
 	MinBarrierWait = 5 * time.Second
-	barrierReason  = "the replica has to apply a schema change or TRUNCATE"
 )
+
+// ErrConflict ends a reader that blocks a barrier, or holds a lock that a schema change needs.
+var ErrConflict = &RevokedError{Reason: "the replica has to apply a schema change or TRUNCATE", IsConflict: true}
 
 // barrierRecord is an element of the list of all barriers. Each snapshot refers to the last one that it includes.
 type barrierRecord struct {
@@ -43,7 +45,7 @@ func (p *Publisher) BeginBarrier(ctx context.Context, scope change.BarrierScope)
 			return nil
 		case <-graceTimer.C:
 			p.mutex.Lock()
-			p.revokeLeases((*Lease).DescribeConflict)
+			p.revokeLeases(ErrConflict)
 			p.mutex.Unlock()
 		case <-ctx.Done():
 			return fmt.Errorf("wait for readers of older snapshots: %w", ctx.Err())
@@ -110,11 +112,6 @@ func (l *Lease) TakeChangedNames() (names []string) {
 		names, l.takenBarrier = append(names, next.names...), next
 	}
 	return names
-}
-
-// DescribeConflict returns the error for a reader that is in the way of a barrier. It is safe on any goroutine.
-func (l *Lease) DescribeConflict() *RevokedError {
-	return &RevokedError{Reason: barrierReason, FollowsBarrier: l.followsBarrier}
 }
 
 // WaitUntilSuperseded waits until the snapshot is no longer the newest, timeout has passed or ctx ends.

@@ -19,6 +19,9 @@ type DeferredNames struct {
 	index      any
 }
 
+// GetDeferralID returns a number other than 0 that is equal for the values of one deferral.
+func (d *DeferredNames) GetDeferralID() uint64 { return d.deferralID }
+
 // GetIndex returns the result of build, which only its first caller runs.
 func (d *DeferredNames) GetIndex(build func([]change.NameGroup) any) any {
 	d.indexOnce.Do(func() { d.index = build(d.groups) })

@@ -52,6 +52,7 @@ type exportedSnapshot struct {
 	// catalogVersion is the result of Config.CatalogVersionQuery.
 	catalogVersion string
 	lastBarrier    *barrierRecord
+	planEpoch      uint64
 	deferredNames  *DeferredNames
 	exporter       *exporter
 }

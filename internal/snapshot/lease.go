@@ -12,8 +12,8 @@ import (
 // RevokedError means that a leased snapshot may no longer be read.
 type RevokedError struct {
 	Reason string
-	// FollowsBarrier is set if the schema change had begun before the lease, so the reader may wait for it and start again.
-	FollowsBarrier bool
+	// IsConflict is set if a schema change is the cause, so the reader may wait for it and start again.
+	IsConflict bool
 }
 
 func (e *RevokedError) Error() string { return e.Reason }
@@ -27,14 +27,12 @@ type Reader interface {
 
 // Lease is the right to read one snapshot. Only Share may be called from another goroutine than the holder's.
 type Lease struct {
-	publisher   *Publisher
-	reader      Reader
-	snapshot    *exportedSnapshot
-	position    change.Position
-	isImporting bool // the lease keeps the snapshot's exporter open
-	// followsBarrier is set if the snapshot was outdated when the lease was granted.
-	followsBarrier bool
-	takenBarrier   *barrierRecord
+	publisher    *Publisher
+	reader       Reader
+	snapshot     *exportedSnapshot
+	position     change.Position
+	isImporting  bool // the lease keeps the snapshot's exporter open
+	takenBarrier *barrierRecord
 	// takenAddition is nil until TakeVisibilityChanges has found a record.
 	takenAddition *barrierRecord
 
@@ -116,7 +114,7 @@ func (p *Publisher) grantLease(requirement FreshnessRequirement, reader Reader, 
 	}
 	lease := &Lease{
 		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, isImporting: true,
-		takenBarrier: current.snapshot.lastBarrier, followsBarrier: current.snapshot.lastBarrier != p.lastBarrier,
+		takenBarrier: current.snapshot.lastBarrier,
 	}
 	lease.freshAsOf.Store(int64(current.freshAsOf))
 	lease.acceptedStaleness.Store(int64(AnyStaleness))

@@ -99,6 +99,7 @@ type Publisher struct {
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
 	suspension      suspension
+	planEpoch       uint64
 	// deferredNames are those of the next snapshot.
 	deferredNames *DeferredNames
 	deferralCount uint64
@@ -121,6 +122,7 @@ func NewPublisher(config Config) *Publisher {
 		heartbeatDemands: make(chan struct{}, 1),
 		leases:           make(map[*Lease]struct{}),
 		lastBarrier:      &barrierRecord{},
+		planEpoch:        1,
 	}
 	p.state.Store(&state{reason: initialReason, replaced: make(chan struct{})})
 	return p
@@ -163,7 +165,7 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 		p.catalogHistory[p.catalogRevision.Load()%catalogHistorySize] = previous.freshAsOf
 		p.catalogRevision.Add(1)
 	}
-	exported.lastBarrier, exported.deferredNames, p.revocations = p.lastBarrier, p.deferredNames, nil
+	exported.lastBarrier, exported.deferredNames, exported.planEpoch, p.revocations = p.lastBarrier, p.deferredNames, p.planEpoch, nil
 	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
 	next.hasBarrier = previous.hasBarrier && p.deferredNames != nil
 	if previous.snapshot == nil || position < previous.position {
@@ -204,7 +206,7 @@ func (p *Publisher) Withdraw(reason string) {
 	defer p.mutex.Unlock()
 	p.withdrawalCount++
 	p.replaceState(state{reason: reason})
-	p.revokeLeases(func(*Lease) *RevokedError { return &RevokedError{Reason: reason} })
+	p.revokeLeases(&RevokedError{Reason: reason})
 	p.exporters.closeAll()
 }
 
@@ -239,11 +241,11 @@ func (p *Publisher) replaceState(next state) {
 }
 
 // revokeLeases requires mutex.
-func (p *Publisher) revokeLeases(describeCause func(*Lease) *RevokedError) {
+func (p *Publisher) revokeLeases(cause *RevokedError) {
 	for lease := range p.leases {
 		if !lease.isRevoked {
 			lease.isRevoked = true
-			lease.reader.Interrupt(describeCause(lease))
+			lease.reader.Interrupt(cause)
 		}
 	}
 }

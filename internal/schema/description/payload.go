@@ -131,6 +131,8 @@ type Entry struct {
 	IsUnlocked bool
 	// IsRepeated is set if the entry has an unchanged definition, which a replica has requested.
 	IsRepeated bool
+	// IsConcurrentRefresh is set if the entry reports a REFRESH MATERIALIZED VIEW CONCURRENTLY.
+	IsConcurrentRefresh bool
 	// Earlier can be set by an event trigger for a column or a materialized view.
 	Earlier *EarlierVersion
 	// Writer is set by a seeding peer.

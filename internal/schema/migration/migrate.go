@@ -42,7 +42,7 @@ var storeFunctionScripts = []string{
 	"store_generated", "store_reference_systems", "store_box", "store_stored_values", "store_domains",
 	"store_retired_guards", "store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
 	"store_shadow", "store_large_tables",
-	"store_catalog_guard", "store_display", "store_dump", "store_sequences",
+	"store_catalog_guard", "store_retained_partitions", "store_display", "store_dump", "store_sequences",
 }
 
 // MigrateStore creates the store's schema slipstream, or upgrades it to this build, in one transaction.

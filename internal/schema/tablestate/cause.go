@@ -26,6 +26,8 @@ const (
 	CauseResync            Cause = "resync"
 	CauseRenumberedTypes   Cause = "renumbered_types"
 	CauseZeroPages         Cause = "zero_pages"
+	// CauseRefreshedConcurrently leaves the table's old rows to older snapshots.
+	CauseRefreshedConcurrently Cause = "refreshed_concurrently"
 	// CauseLaterSnapshot needs no copy: seed.JoinTables ends or replaces it.
 	CauseLaterSnapshot Cause = "later_snapshot"
 )
@@ -88,12 +90,13 @@ type causeTraits struct {
 }
 
 var causes = map[Cause]causeTraits{
-	CauseUnloggedRows: {text: "it was created with rows that were not logged", completion: byLoad},
-	CauseRepublished:  {text: "it has just become replicable", completion: byLoad},
-	CauseRefreshed:    {text: "it was refreshed", completion: byLoad},
-	CauseRewritten:    {text: "the primary rewrote it without logging the new rows", completion: byLoad},
-	CauseOmittedRows:  {text: "a transaction wrote many of its rows between two changes of its definition", completion: byReplacement},
-	CauseTruncated:    {text: "it was truncated during its copy", completion: byTruncation},
+	CauseUnloggedRows:          {text: "it was created with rows that were not logged", completion: byLoad},
+	CauseRepublished:           {text: "it has just become replicable", completion: byLoad},
+	CauseRefreshed:             {text: "it was refreshed", completion: byLoad},
+	CauseRefreshedConcurrently: {text: "it was refreshed concurrently", completion: byLoad},
+	CauseRewritten:             {text: "the primary rewrote it without logging the new rows", completion: byLoad},
+	CauseOmittedRows:           {text: "a transaction wrote many of its rows between two changes of its definition", completion: byReplacement},
+	CauseTruncated:             {text: "it was truncated during its copy", completion: byTruncation},
 	CauseUnreliableLog: {text: "a type of its columns changed while it was being written, or a row exceeded 1000 MiB",
 		completion: byCopyOnly, isPersistent: true},
 	CauseOutdatedValues: {text: "a definition that its key or its generated columns depend on has changed",
@@ -136,3 +139,6 @@ func (c Cause) Describe(detail string) string {
 
 // NeedsPrimary reports whether a copy for c must not read a peer.
 func (c Cause) NeedsPrimary() bool { return causes[c].needsPrimary }
+
+// KeepsOlderSnapshots reports whether snapshots that precede a copy for c can still read the table. That copy must not truncate it.
+func (c Cause) KeepsOlderSnapshots() bool { return c == CauseRefreshedConcurrently }

@@ -23,5 +23,6 @@
 //     byLaterTruncation, byReplacement or byCopyOnly.
 //  7. CausePartitionViolation lasts until the table is ready or refused for its definition, because it also refuses the ancestors.
 //
-// Each new generation gets a new guard (slipstream.install_guard), which refuses the snapshots that precede it.
+// Each new generation gets a new guard (slipstream.install_guard), which refuses the snapshots that precede it,
+// unless Cause.KeepsOlderSnapshots.
 package tablestate

@@ -78,6 +78,8 @@ type Changes struct {
 	// HasUnreliableLog is set if the log can lack rows of an open transaction, or have them in an outdated format.
 	HasUnreliableLog                                                 bool
 	IsRewritten, IsRepublished, IsWrittenByScript, HasOutdatedValues bool
+	// IsRefreshedConcurrently can accompany IsRepublished.
+	IsRefreshedConcurrently bool
 	// IsAltered is set if a running copy of the table has become invalid.
 	IsAltered bool
 }
@@ -194,6 +196,8 @@ func (e Reconciliation) chooseState(old Status) Status {
 		cause = CauseOutdatedValues
 	case old.State == "":
 		cause = CauseUnloggedRows
+	case e.IsRepublished && e.IsRefreshedConcurrently && (old.State == Ready || old.Cause == CauseRefreshedConcurrently):
+		cause = CauseRefreshedConcurrently
 	case e.IsMaterializedView && e.IsRepublished:
 		cause = CauseRefreshed
 	case old.State == Unreplicated && e.IsStarting: // An open transaction can have rows whose HasUnreliableLog was ignored.

@@ -11,7 +11,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.capture_pending_detaches() RETURNS void LANGUAGE sql AS $$
     SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
-        SELECT slipstream.make_entry('drop', 'link', inhrelid, inhparent::bigint, inhparent, '{}')
+        SELECT slipstream.make_entry('drop', 'link', inhrelid, inhparent::bigint, inhparent, '{"isConcurrent": true}')
         FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)));
     -- The event trigger of the second transaction has no snapshot from before the command.
     SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.add_earlier_versions(audit) FROM slipstream.describe_detached_columns(

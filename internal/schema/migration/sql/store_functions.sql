@@ -44,12 +44,15 @@ BEGIN
     ELSIF t.cause = 'sequence' THEN
         PERFORM slipstream.check_sequence_value(table_oid, false);
     ELSIF t.state <> 'ready' THEN
-        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is %s: %s', table_oid::regclass,
+        PERFORM slipstream.raise_refusal(CASE t.cause WHEN 'refreshed_concurrently' THEN 'object_in_use' ELSE 'object_not_in_prerequisite_state' END,
+            format('%s is %s: %s', table_oid::regclass,
             CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason), t.state = 'copying');
     ELSIF NOT t.is_leaf THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is not replicated: %s', table_oid::regclass, violation), false)
         FROM slipstream.list_misrouting_tables() WHERE parent_oid = table_oid;
         PERFORM slipstream.check_untrusted_partitions(table_oid);
+    ELSIF (SELECT relfilenode FROM pg_class WHERE oid = table_oid) <> pg_relation_filenode(table_oid) THEN -- slipstream.keep_guard relies on the old file.
+        PERFORM slipstream.raise_refusal('serialization_failure', format('%s was changed after this transaction''s snapshot', table_oid::regclass), true);
     END IF;
     RETURN true;
 END $$;
@@ -72,6 +75,14 @@ BEGIN
         WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
     END IF;
     RETURN guard_oid;
+END $$;
+
+-- Makes the table have a guard, which admits the snapshots that could read it in generation.
+CREATE OR REPLACE FUNCTION slipstream.keep_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname = ('slipstream_guard_' || table_oid::text)::name AND stxnamespace = 'pg_catalog'::regnamespace) THEN
+        PERFORM slipstream.create_guard(table_oid, generation);
+    END IF;
 END $$;
 
 -- Other sessions learn of invalidate_plans at the commit. Each further call would only make this session plan all its statements again.

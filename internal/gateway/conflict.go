@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"slipstream/internal/notify"
+	"slipstream/internal/snapshot"
+)
+
+// conflictHistory holds the conflicts of a transaction's first query. Each wait for one cause is limited. Their number and
+// the time that the query runs in between are not, except by Config.MaxSnapshotAge.
+type conflictHistory struct {
+	// firstAt is zero until the first one.
+	firstAt time.Time
+	// latestCause has made every attempt fail since latestCauseAt.
+	latestCause   conflictCause
+	latestCauseAt time.Time
+	// latestSnapshotID is that of the latest failed attempt.
+	latestSnapshotID string
+}
+
+// conflictCause identifies what a query waits for.
+type conflictCause struct {
+	kind conflict
+	// deferralID is 0 unless the query can use a deferred name.
+	deferralID uint64
+}
+
+// addConflict returns how long cause has lasted. isNewChange is set if a schema change has begun after the attempt's snapshot.
+func (h *conflictHistory) addConflict(cause conflictCause, isNewChange bool) time.Duration {
+	now := time.Now()
+	if h.firstAt.IsZero() {
+		h.firstAt = now
+	}
+	if cause != h.latestCause || isNewChange {
+		h.latestCause, h.latestCauseAt = cause, now
+	}
+	return now.Sub(h.latestCauseAt)
+}
+
+// resolveConflict queues an attempt that failed in a conflict again on a newer snapshot, and reports whether it has.
+func (s *session) resolveConflict() bool {
+	a, current, history := &s.attempt, s.block.Load(), &s.transaction.conflicts
+	if a.state != attemptRepeatable || a.conflict == conflictNone || s.fatalError != nil {
+		return false
+	} else if a.conflict == conflictRequirement {
+		return s.repeatFailedQuery(a.failedRequirements)
+	} else if current.getLease() == nil {
+		return false
+	}
+	requirement, outdated, cause := s.getRequirement(s.getDefaultMaxStaleness()), current.lease, conflictCause{kind: a.conflict}
+	timeout, delay := s.getSchemaChangeTimeout(), time.Duration(0)
+	switch {
+	case a.conflict == conflictTableCopy:
+		timeout, delay = requirement.WaitTimeout, copyPollInterval
+	case a.conflict == conflictRefresh:
+		delay = copyPollInterval
+	case current.getInterruption() == errDeferredChanges:
+		cause.deferralID = outdated.GetDeferredNames().GetDeferralID()
+	}
+	isNewChange := cause == conflictCause{kind: conflictSchemaChange} && outdated.SnapshotID() != history.latestSnapshotID &&
+		(outdated.IsOutdated() || current.getInterruption() != nil)
+	history.latestSnapshotID = outdated.SnapshotID()
+	remaining := timeout - history.addConflict(cause, isNewChange)
+	waitForSnapshot := func(ctx context.Context) error { // After a timeout the last attempt gives the error.
+		if cause.deferralID != 0 {
+			s.server.config.Publisher.WaitForDeferredChanges(ctx, outdated.GetDeferredNames(), remaining)
+		} else if delay == 0 || notify.Sleep(ctx, min(delay, remaining)) {
+			outdated.WaitUntilSuperseded(ctx, remaining-delay)
+		}
+		return context.Cause(ctx)
+	}
+	return remaining > 0 && time.Since(history.firstAt) < s.server.config.MaxSnapshotAge && s.repeatAttempt(requirement, func() {
+		if err := s.runWait(waitForSnapshot); err != nil {
+			s.fail(convertError(err))
+		}
+	})
+}
+
+// getSchemaChangeTimeout returns how long a statement waits for one schema change.
+func (s *session) getSchemaChangeTimeout() time.Duration {
+	return max(s.getRequirement(snapshot.AnyStaleness).WaitTimeout, snapshot.MinBarrierWait)
+}

@@ -1,0 +1,112 @@
+package schema
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+const onlineFixture = `
+	CREATE TABLE port (id int PRIMARY KEY); INSERT INTO port SELECT generate_series(0, 9);
+	CREATE TABLE scan (id int PRIMARY KEY, port_id int NOT NULL, weight numeric(8, 2)) PARTITION BY RANGE (id);
+	CREATE TABLE scan_0 PARTITION OF scan FOR VALUES FROM (0) TO (100);
+	CREATE TABLE scan_1 PARTITION OF scan FOR VALUES FROM (100) TO (200) PARTITION BY HASH (id);
+	CREATE TABLE scan_1_all PARTITION OF scan_1 FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+	CREATE TABLE scan_2 PARTITION OF scan FOR VALUES FROM (200) TO (300);
+	CREATE TABLE scan_3 PARTITION OF scan FOR VALUES FROM (300) TO (400);
+	INSERT INTO scan SELECT n, n % 10, n FROM generate_series(0, 399) n;
+	CREATE MATERIALIZED VIEW total AS SELECT port_id, sum(weight) AS weight FROM scan GROUP BY 1; CREATE UNIQUE INDEX ON total (port_id);
+	CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';`
+
+// onlineSummarySQL has a condition that prunes partitions during the execution.
+const onlineSummarySQL = `SELECT concat_ws(' ', (SELECT sum(weight) FROM scan WHERE id >= (SELECT min(id) FROM port)), (SELECT sum(weight) FROM total))`
+
+func TestOnlineCommandsEndNoReader(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: onlineFixture})
+		primary, store := clustertest.Connect(t, c.PrimaryDSN), c.ConnectStore(t, 0)
+		holding, late, fresh := connectReplica(t, c), connectReplica(t, c), connectReplica(t, c)
+		pgtest.Exec(t, fresh, "SET slipstream.wait_timeout = '3s'") // DEBUG
+		checkCurrent := func(reader *pgx.Conn, sql, primarySQL string) {
+			t.Helper()
+			if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, primary, primarySQL); actual != expected {
+				t.Errorf("%s returned %q, expected %q", sql, actual, expected)
+			}
+		}
+		for _, commands := range [][]string{
+			{"CREATE INDEX CONCURRENTLY by_port ON scan_0 (port_id)", "CREATE INDEX by_port_all ON ONLY scan (port_id)", "ALTER INDEX by_port RENAME TO by_port_0",
+				"ALTER INDEX by_port_all ATTACH PARTITION by_port_0", "REINDEX TABLE CONCURRENTLY scan_0", "REINDEX INDEX CONCURRENTLY port_pkey",
+				"CREATE UNIQUE INDEX CONCURRENTLY by_weight ON scan_2 (weight)", "DROP INDEX CONCURRENTLY by_weight",
+				"ALTER TABLE scan_0 ADD CONSTRAINT known_port FOREIGN KEY (port_id) REFERENCES port NOT VALID", "ALTER TABLE scan_0 VALIDATE CONSTRAINT known_port",
+				"ALTER TABLE scan ALTER weight SET STATISTICS 500, ALTER port_id SET (n_distinct = 10)", "CREATE STATISTICS by_both ON port_id, weight FROM scan_0",
+				"ALTER STATISTICS by_both SET STATISTICS 10", "DROP STATISTICS by_both", "ALTER TABLE scan_0 SET (fillfactor = 80), CLUSTER ON scan_0_pkey",
+				"CREATE TRIGGER keep_row BEFORE UPDATE ON scan FOR EACH ROW EXECUTE FUNCTION keep_row()", "ALTER TABLE scan_0 DISABLE TRIGGER keep_row",
+				"COMMENT ON TABLE scan IS 'scans'", "VACUUM ANALYZE scan"},
+			{"CREATE TABLE scan_4 (LIKE scan INCLUDING ALL)", "ALTER TABLE scan ATTACH PARTITION scan_4 FOR VALUES FROM (400) TO (500)", "INSERT INTO scan VALUES (400, 1, 1)"},
+			{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "UPDATE scan SET weight = weight + 1", "REFRESH MATERIALIZED VIEW CONCURRENTLY total"},
+			{"ALTER TABLE scan DETACH PARTITION scan_0 CONCURRENTLY", "CREATE TABLE scan_5 PARTITION OF scan FOR VALUES FROM (500) TO (600)", "GRANT SELECT ON scan_0 TO PUBLIC",
+				"CREATE TABLE berth (port_id int PRIMARY KEY REFERENCES port)"},
+			{"ALTER TABLE scan DETACH PARTITION scan_1 CONCURRENTLY", "UPDATE scan_1 SET weight = 0"},
+		} {
+			t.Log(commands)
+			expected := pgtest.QueryValue[string](t, primary, onlineSummarySQL)
+			pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL+"; DECLARE unread CURSOR FOR "+onlineSummarySQL)
+			pgtest.Exec(t, late, "BEGIN; SELECT; PREPARE summary AS "+onlineSummarySQL)
+			for _, command := range commands {
+				c.ExecPrimary(t, command)
+			}
+			c.WaitUntilCaughtUp(t)
+			checkCurrent(fresh, onlineSummarySQL, onlineSummarySQL)
+			pgtest.WaitUntil(t, "the maintenance that releases partitions has run", func() bool {
+				return pgtest.QueryValue[bool](t, store, `SELECT to_regclass('public.berth') IS NULL
+					OR EXISTS (SELECT FROM ONLY pg_constraint WHERE contype = 'f' AND conrelid = to_regclass('public.berth'))`)
+			})
+			for _, actual := range []string{
+				pgtest.QueryValue[string](t, holding, "FETCH unread"), pgtest.QueryValue[string](t, holding, onlineSummarySQL), pgtest.QueryValue[string](t, late, "EXECUTE summary"),
+			} {
+				if actual != expected {
+					t.Errorf("an older transaction read %q, expected %q", actual, expected)
+				}
+			}
+			pgtest.Exec(t, holding, "COMMIT")
+			pgtest.Exec(t, late, "COMMIT")
+			// The plan is from the older snapshot.
+			checkCurrent(late, "EXECUTE summary", onlineSummarySQL)
+			pgtest.Exec(t, late, "DEALLOCATE summary")
+			pgtest.WaitUntil(t, "the store has released its detached partitions", func() bool {
+				return pgtest.QueryValue[bool](t, store, "SELECT count(*) = 0 FROM pg_inherits WHERE inhdetachpending")
+			})
+		}
+
+		// These changes do not fit beside a retained partition, and so end its older readers.
+		for _, command := range []string{
+			"ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY", "ALTER TABLE scan ADD note text; ALTER TABLE scan_2 ADD note text",
+			"ALTER TABLE scan_2 DROP note; ALTER TABLE scan_2 ADD note text",
+			"CREATE TABLE overlapping PARTITION OF scan FOR VALUES FROM (250) TO (260); INSERT INTO scan VALUES (250, 1, 1); DROP TABLE overlapping",
+			"CREATE TABLE others PARTITION OF scan DEFAULT; INSERT INTO scan VALUES (250, 1, 1); DROP TABLE others", "DROP TABLE scan_2",
+		} {
+			pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
+			c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
+			c.WaitUntilCaughtUp(t)
+			pgtest.Exec(t, late, "BEGIN; SELECT")
+			checkRefused(t, late, "TABLE pg_inherits", "concurrently detached partition")
+			c.ExecPrimary(t, command)
+			c.WaitUntilCaughtUp(t)
+			checkRefused(t, holding, onlineSummarySQL, "40001")
+			pgtest.Exec(t, holding, "ROLLBACK")
+			pgtest.Exec(t, late, "ROLLBACK")
+			c.ExecPrimary(t, "CREATE TABLE IF NOT EXISTS scan_2 (LIKE scan); ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
+			c.WaitUntilCaughtUp(t)
+		}
+		const linksSQL = `SELECT string_agg(concat_ws(' ', relname, relispartition, relpartbound IS NULL, inhparent::regclass,
+			(SELECT sum(attinhcount) FROM pg_attribute WHERE attrelid = oid AND NOT attisdropped)), ', ' ORDER BY relname)
+			FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid WHERE relname ~ '^scan' AND relkind IN ('r', 'p')`
+		checkCurrent(fresh, linksSQL, linksSQL)
+		c.CompareTables(t)
+		checkUndisturbed(t, c)
+	})
+}
