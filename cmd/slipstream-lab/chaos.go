@@ -131,6 +131,7 @@ func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
 		"raise to continue after a late recovery, which remains a violation")
 	flags.Int64Var(&options.JobRowCount, "job-rows", chaos.DefaultJobRowCount, "rows of each bulk job with DDL; 0 omits the jobs")
 	flags.StringVar(&options.JobPattern, "jobs", "", "kinds of job as a glob pattern, such as '*-during-load'; the report lists them (default all)")
+	flags.BoolVar(&options.HasMigrations, "migrations", false, "add migrations as Rails, Django and pg_partman run them, and dashboard queries of their tables")
 	flags.DurationVar(&options.JobPause, "job-pause", 2*time.Second, "time between two bulk jobs")
 	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again")
 	flags.BoolVar(&options.Overloaded, "overloaded", false, "the load exceeds the deployment's capacity: do not wait for recoveries, and report delays without judging them")

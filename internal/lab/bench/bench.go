@@ -61,6 +61,8 @@ type run struct {
 	logger   *slog.Logger
 	workload *workload.Workload
 	*deployment
+	// baselineDurations are those of the job's timed statements without Slipstream.
+	baselineDurations []time.Duration
 
 	mutex  sync.Mutex // Guards result.Failures.
 	result Result

@@ -116,6 +116,9 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 					return err
 				}
 			}
+			if err := r.measureJobBaseline(ctx, dsn); err != nil {
+				return err
+			}
 			if err := r.setUpJob(ctx, dsn); err != nil {
 				return err
 			}

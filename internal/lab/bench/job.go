@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -43,6 +45,26 @@ func (r *run) setUpJob(ctx context.Context, dsn string) error {
 	return workload.Exec(ctx, dsn, "VACUUM (ANALYZE)")
 }
 
+// measureJobBaseline runs a job that can be undone once under the bookings, before Slipstream is installed on the primary.
+func (r *run) measureJobBaseline(ctx context.Context, dsn string) error {
+	if r.options.Job == nil || r.options.Job.GetUndo() == "" {
+		return nil
+	}
+	runner, err := r.newJobRunner(dsn)
+	if err = cmp.Or(err, r.setUpJob(ctx, dsn)); err != nil {
+		return err
+	}
+	r.logger.Info("running the job without Slipstream", "job", r.options.Job.Name)
+	stopBookings := startBackground(ctx, func(ctx context.Context) error {
+		return r.workload.RunBookings(ctx, dsn, workload.Bookings{Rate: r.options.BookingRate, Committed: new(atomic.Int64)})
+	})
+	r.baselineDurations, err = runner.RunScript(ctx, *r.options.Job)
+	if err := errors.Join(err, stopBookings()); err != nil {
+		return err
+	}
+	return workload.Exec(ctx, dsn, r.options.Job.GetUndo())
+}
+
 // runJob keeps the load running until the replicas have recovered from the job.
 func (l *loadRun) runJob(ctx context.Context) error {
 	if l.options.Job == nil {
@@ -53,8 +75,24 @@ func (l *loadRun) runJob(ctx context.Context) error {
 		return err
 	}
 	notify.Sleep(ctx, l.options.Margin)
-	if err := l.recordBulkWrite(l.options.Job.Name, func() error { return runner.RunScript(ctx, *l.options.Job) }); err != nil {
+	var durations []time.Duration
+	var primaryProbe availabilityProbe
+	stopProbe := startBackground(ctx, func(ctx context.Context) error {
+		if query := l.options.Job.GetProbe(); query != "" && l.options.Job.GetDashboard() != "" {
+			primaryProbe.run(ctx, l.writerDSN, query)
+		}
+		return nil
+	})
+	err = l.recordBulkWrite(l.options.Job.Name, func() (err error) {
+		durations, err = runner.RunScript(ctx, *l.options.Job)
 		return err
+	})
+	notify.Sleep(ctx, 2*blockedReadDuration) // The probe's last wait ends.
+	if err := errors.Join(err, stopProbe()); err != nil {
+		return err
+	}
+	if l.options.Job.GetDashboard() != "" {
+		l.load.Migration = newMigrationResult(durations, l.baselineDurations, primaryProbe.unavailable)
 	}
 	l.waitForRecovery(ctx)
 	return nil
@@ -74,7 +112,7 @@ func (p *availabilityProbe) run(ctx context.Context, dsn, query string) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		latency, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, query)
+			_, err := conn.Exec(ctx, query, pgx.QueryExecModeSimpleProtocol) // A migration can change the result's type.
 			return err
 		})
 		notify.Sleep(ctx, availabilityInterval)
@@ -98,6 +136,7 @@ func (p *availabilityProbe) isAnswering() bool {
 // WriteJobTable writes one row for each result of the scenario jobs.
 func WriteJobTable(output io.Writer, results []*Result) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer writeMigrationTable(output, results)
 	defer table.Flush()
 	for index, result := range results {
 		if index == 0 {

@@ -130,6 +130,7 @@ func (l *loadRun) startObservers() (stop func()) {
 			l.availability = append(l.availability, availability)
 			group.Go(func() { availability.run(ctx, target.dsn, job.GetProbe()) })
 		}
+		group.Go(func() { l.runJobDashboards(ctx, target, recorder) })
 		group.Go(func() { l.runClients(ctx, index, recorder, l.options.LongReader && isFirstOfSystem) })
 		group.Go(func() {
 			for notify.Sleep(ctx, time.Second) {

@@ -56,11 +56,12 @@ type LoadResult struct {
 	// ContendedShare is the fraction of bookings that wait for a rebill's row locks.
 	ContendedShare float64 `json:"contended_share"`
 	// MarkerCommit is the time from a lag marker's scheduled time to its acknowledgement. The lag includes it.
-	MarkerCommit Distribution   `json:"marker_commit"`
-	Rebills      []RebillResult `json:"rebills"`
-	Kill         *KillResult    `json:"kill,omitempty"`
-	Systems      []SystemResult `json:"systems"`
-	Resources    Resources      `json:"resources"`
+	MarkerCommit Distribution     `json:"marker_commit"`
+	Rebills      []RebillResult   `json:"rebills"`
+	Kill         *KillResult      `json:"kill,omitempty"`
+	Migration    *MigrationResult `json:"migration,omitempty"`
+	Systems      []SystemResult   `json:"systems"`
+	Resources    Resources        `json:"resources"`
 	// BookingRates has one point per second.
 	BookingRates []Point `json:"booking_rates"`
 }

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/lab/job"
 	"slipstream/internal/lab/workload"
 )
 
@@ -89,6 +90,9 @@ func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated
 	if err == nil {
 		_, err = conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+keylessSQL+parcelSQL)
 	}
+	if err == nil && r.options.HasMigrations {
+		_, err = conn.Exec(ctx, job.GenerateMigration(r.options.Seed, migrationSize).SetUp)
+	}
 	if err == nil && r.options.WritingRouterCount > 0 {
 		_, err = conn.Exec(ctx, routedWriteSchemaSQL)
 	}
@@ -162,6 +166,9 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 				reader.run(observerContext, random, time.Duration(float64(meanPause)/r.options.Load), &r.writeLog)
 			})
 		}
+	}
+	if r.options.HasMigrations {
+		r.startMigrations(observerContext, writerContext)
 	}
 	r.startRoutedClients(observerContext, writerContext, manifest.Routers[:r.options.RouterCount])
 	if r.freight != nil {

@@ -38,6 +38,8 @@ type Options struct {
 	JobPause    time.Duration
 	// JobPattern is a glob pattern of the kinds of job. The default is all kinds.
 	JobPattern string
+	// HasMigrations adds generated migrations, and dashboard queries of their tables.
+	HasMigrations bool
 	// Overloaded declares that the deployment cannot sustain the load. Faults do not wait for recoveries, and delays are not judged.
 	Overloaded bool
 	// OmitRewrites leaves out the DDL after which replicas copy a table again.

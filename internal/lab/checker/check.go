@@ -67,6 +67,7 @@ func Check(recorded *History) (*Report, error) {
 		checkPrimarySafety(history, episodes),
 		checkSlots(history, episodes, report),
 		checkFreight(history),
+		checkMigrations(history),
 		checkRouterSessions(recorded, history),
 		checkRoutedWrites(recorded),
 		checkRouterAvailability(history, episodes),
@@ -112,5 +113,5 @@ func validateHistory(history *History, oracle *oracle) error {
 			return fmt.Errorf("%s answered no read after a write", node)
 		}
 	}
-	return validateFreight(history)
+	return errors.Join(validateFreight(history), validateMigrations(history))
 }

@@ -32,6 +32,9 @@ type Event struct {
 	FreightWrite     *FreightWrite     `json:"freight_write,omitempty"`
 	FreightRead      *FreightRead      `json:"freight_read,omitempty"`
 	FreightChecksums *FreightChecksums `json:"freight_checksums,omitempty"`
+
+	Migration     *Migration     `json:"migration,omitempty"`
+	DashboardRead *DashboardRead `json:"dashboard_read,omitempty"`
 }
 
 // ReadHistory parses a history file.
@@ -71,6 +74,10 @@ func ReadHistory(reader io.Reader) (*History, error) {
 			history.HostStalls = append(history.HostStalls, *event.HostStall)
 		case event.FreightWrite != nil:
 			history.FreightWrites = append(history.FreightWrites, *event.FreightWrite)
+		case event.Migration != nil:
+			history.Migrations = append(history.Migrations, *event.Migration)
+		case event.DashboardRead != nil:
+			history.DashboardReads = append(history.DashboardReads, *event.DashboardRead)
 		case event.FreightRead != nil:
 			history.FreightReads = append(history.FreightReads, *event.FreightRead)
 		case event.FreightChecksums != nil:

@@ -220,6 +220,9 @@ type History struct {
 	FreightReads     []FreightRead
 	FreightChecksums []FreightChecksums
 
+	Migrations     []Migration
+	DashboardReads []DashboardRead
+
 	// LoadEnd is the time at which the writers were told to stop; 0 if the recording is incomplete.
 	LoadEnd Time
 }

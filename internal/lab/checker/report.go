@@ -56,8 +56,9 @@ type Report struct {
 	SlotSamples       int `json:"slot_samples"`
 	JudgedSlotSamples int `json:"judged_slot_samples"`
 	// Delays are the missed bounds of an overloaded run.
-	Delays  []Violation     `json:"delays,omitempty"`
-	Freight *FreightSummary `json:"freight,omitempty"`
+	Delays     []Violation       `json:"delays,omitempty"`
+	Freight    *FreightSummary   `json:"freight,omitempty"`
+	Migrations *MigrationSummary `json:"migrations,omitempty"`
 	// HostStallTime is the sum of the host stalls under load.
 	HostStallTime time.Duration `json:"host_stall_time,omitempty"`
 	// LongestStall is the longest one to which StallBound applied.
@@ -75,7 +76,7 @@ func buildReport(history *History, oracle *oracle, episodes map[string][]episode
 	report := &Report{
 		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults), Freight: summarizeFreight(history, episodes),
 		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{}, Jobs: map[string]int{},
-		HostStallTime: pauseTime + contentionTime,
+		HostStallTime: pauseTime + contentionTime, Migrations: summarizeMigrations(history, episodes),
 	}
 	for _, transaction := range history.Transactions {
 		report.Transactions[transaction.Outcome]++
@@ -174,6 +175,9 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "seed %d, source %s, %d relays, %d replicas, %s\n",
 		r.Run.Seed, r.Run.Source, len(r.Run.Relays), len(r.Run.Replicas), r.Duration.Round(time.Second))
 	fmt.Fprintf(output, "transactions: %v\nreads checked: %d; failed, by SQLSTATE: %v\n", r.Transactions, r.CheckedReads, r.FailedReads)
+	if r.Migrations != nil {
+		r.Migrations.print(output)
+	}
 	if r.Freight != nil {
 		r.Freight.print(output, *r.Run.Freight)
 	}

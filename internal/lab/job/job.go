@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"time"
 
 	"slipstream/internal/postgres"
 )
@@ -21,8 +23,10 @@ const (
 
 // The prefixes of the comment lines that configure a job.
 const (
-	pgbenchDirective = "pgbench:"
-	probeDirective   = "probe:"
+	pgbenchDirective   = "pgbench:"
+	probeDirective     = "probe:"
+	dashboardDirective = "dashboard:"
+	undoDirective      = "undo:"
 )
 
 // Job is a pair of scripts.
@@ -96,6 +100,18 @@ func (j Job) GetProbe() string {
 	return query
 }
 
+// GetDashboard returns the query of the line "-- dashboard: QUERY", which is true in every committed state.
+func (j Job) GetDashboard() string {
+	query, _ := j.findDirective(dashboardDirective)
+	return query
+}
+
+// GetUndo returns the statement of the line "-- undo: SQL", after which the set-up and the script can run again.
+func (j Job) GetUndo() string {
+	sql, _ := j.findDirective(undoDirective)
+	return sql
+}
+
 func (j Job) findDirective(prefix string) (value string, exists bool) {
 	for line := range strings.Lines(j.Script) {
 		if comment, isComment := strings.CutPrefix(strings.TrimSpace(line), "--"); isComment {
@@ -116,35 +132,46 @@ type Runner struct {
 
 // RunSetUp runs the job's set-up, and stops at its first error.
 func (r Runner) RunSetUp(ctx context.Context, job Job) error {
-	return r.runPsql(ctx, job.Name+SetUpSuffix, job.SetUp)
+	_, err := r.runPsql(ctx, job.Name+SetUpSuffix, job.SetUp)
+	return err
 }
 
-// RunScript runs the job's script, and stops at its first error.
-func (r Runner) RunScript(ctx context.Context, job Job) error {
+// timingPattern matches the output of psql's \timing.
+var timingPattern = regexp.MustCompile(`(?m)^Time: ([0-9.]+) ms`)
+
+// RunScript runs the job's script, and stops at its first error. It returns the durations of the statements that ran under psql's \timing.
+func (r Runner) RunScript(ctx context.Context, job Job) (durations []time.Duration, _ error) {
 	if options, exists := job.findDirective(pgbenchDirective); exists {
-		return r.runProgram(ctx, job.Name+ScriptSuffix, job.Script, "pgbench", append(strings.Fields(options), "--no-vacuum")...)
+		_, err := r.runProgram(ctx, job.Name+ScriptSuffix, job.Script, "pgbench", append(strings.Fields(options), "--no-vacuum")...)
+		return nil, err
 	}
-	return r.runPsql(ctx, job.Name+ScriptSuffix, job.Script)
+	output, err := r.runPsql(ctx, job.Name+ScriptSuffix, job.Script)
+	for _, match := range timingPattern.FindAllSubmatch(output, -1) {
+		if duration, err := time.ParseDuration(string(match[1]) + "ms"); err == nil {
+			durations = append(durations, duration)
+		}
+	}
+	return durations, err
 }
 
-func (r Runner) runPsql(ctx context.Context, name, script string) error {
+func (r Runner) runPsql(ctx context.Context, name, script string) (output []byte, _ error) {
 	return r.runProgram(ctx, name, script, "psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1", "--output="+os.DevNull)
 }
 
-func (r Runner) runProgram(ctx context.Context, name, script, program string, arguments ...string) error {
+func (r Runner) runProgram(ctx context.Context, name, script, program string, arguments ...string) (output []byte, _ error) {
 	dsn, err := url.Parse(r.DSN)
 	if err != nil || dsn.Scheme == "" {
-		return fmt.Errorf("%s: the primary's DSN must be a URL", name)
+		return nil, fmt.Errorf("%s: the primary's DSN must be a URL", name)
 	}
-	environment := append(os.Environ(), "PGAPPNAME="+r.ApplicationName)
+	environment := append(os.Environ(), "PGAPPNAME="+r.ApplicationName, "LC_ALL=C.UTF-8")
 	// Other users can read a process's arguments, but not its environment.
 	if password, isSet := dsn.User.Password(); isSet {
 		dsn.User, environment = url.User(dsn.User.Username()), append(environment, "PGPASSWORD="+password)
 	}
 	command := exec.CommandContext(ctx, r.Installation.GetProgramPath(program), append(arguments, "--file=-", dsn.String())...)
 	command.Stdin, command.Env = strings.NewReader(script), environment
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %s: %w: %s", name, program, err, output[max(0, len(output)-2000):])
+	if output, err = command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s: %s: %w: %s", name, program, err, output[max(0, len(output)-2000):])
 	}
-	return nil
+	return output, nil
 }

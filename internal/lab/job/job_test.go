@@ -23,7 +23,7 @@ func TestGeneratedJobsRunOnPostgres(t *testing.T) {
 		}
 		pgtest.Exec(t, conn, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
 		testsupport.RequireNoError(t, runner.RunSetUp(t.Context(), job))
-		if err := runner.RunScript(t.Context(), job); err != nil {
+		if _, err := runner.RunScript(t.Context(), job); err != nil {
 			t.Fatalf("%v\n%s", err, job.Script)
 		}
 		scripts += job.Script
@@ -32,6 +32,33 @@ func TestGeneratedJobsRunOnPostgres(t *testing.T) {
 		if !strings.Contains(scripts, "-- "+step.name+"\n") {
 			t.Errorf("no job has the step %q", step.name)
 		}
+	}
+}
+
+func TestGeneratedMigrationsKeepTheirDashboardTrue(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Start(t, nil).Open(t)
+	var descriptions string
+	for seed := range uint64(40) {
+		migration := GenerateMigration(seed, MigrationSize{RowCount: 100, MaxPartitionCount: 3})
+		pgtest.Exec(t, conn, UndoMigrationSQL+";"+migration.SetUp)
+		for _, statement := range migration.Statements {
+			if pgtest.Exec(t, conn, statement.SQL); conn.PgConn().TxStatus() == 'I' && !pgtest.QueryValue[bool](t, conn, FormatDashboard(0)) {
+				t.Fatalf("seed %d: the dashboard is false after %s", seed, statement.SQL)
+			}
+		}
+		descriptions += migration.Description
+	}
+	for _, step := range slices.Concat(railsSteps, djangoSteps, partmanSteps) {
+		if !strings.Contains(descriptions, step.name) {
+			t.Errorf("no migration has the step %q", step.name)
+		}
+	}
+	for _, sql := range []string{"ALTER TABLE app.orders ADD unexpected int", "DELETE FROM app.orders WHERE created_on = (SELECT max(created_on) FROM app.orders)"} {
+		if pgtest.Exec(t, conn, "BEGIN;"+sql); pgtest.QueryValue[bool](t, conn, FormatDashboard(0)) {
+			t.Errorf("the dashboard is true after %s", sql)
+		}
+		pgtest.Exec(t, conn, "ROLLBACK")
 	}
 }
 
