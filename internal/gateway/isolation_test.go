@@ -291,7 +291,11 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 	idle, running, uncancelable, notReading, unstarted := r.connect(), r.connect(), r.connect(), r.connect(), r.connect()
 	idle.expect("BEGIN; SAVEPOINT a; "+readCounter, "1 T")
 	unstarted.expect("BEGIN; SET LOCAL slipstream.wait_timeout = '1min'", "T")
+	running.expect("BEGIN; "+readCounter, "1 T")
 	running.send(&pgproto3.Query{String: "SELECT pg_sleep(600) FROM counter"})
+	repeated := r.connect("options='-c slipstream.wait_timeout=1min'")
+	repeated.send(&pgproto3.Query{String: "SELECT value FROM counter, pg_sleep(600 * (2 - value))"})
+	r.waitUntilRunning(repeated)
 	// The store signals a backend twice per cancel request, and the second signal can arrive outside the innermost block.
 	const depth = 8
 	uncancelable.send(&pgproto3.Query{String: "DO $$ BEGIN PERFORM FROM counter; " + strings.Repeat("LOOP BEGIN ", depth) + "PERFORM pg_sleep(600); " +
@@ -311,7 +315,8 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 	r.publish()
 
 	unstarted.expectResponse("read held by the barrier", "2 T")
-	running.expectResponse("running query", "!40001 I", "!40001 closed")
+	running.expectResponse("running query", "!40001 E", "!40001 closed")
+	repeated.expectResponse("running first query", "2 I", "!40001 closed")
 	uncancelable.expectResponse("query that catches the cancellation", "!40001 closed")
 	if actual := notReading.receive(false); !strings.HasSuffix(actual, "closed") && !strings.HasSuffix(actual, "!40001 I") {
 		t.Errorf("client that does not read: got a transcript that ends in %q", actual[len(actual)-20:])

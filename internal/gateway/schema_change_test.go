@@ -11,7 +11,7 @@ import (
 
 func TestLockHolderStartsAgainUnlessItHasSentARow(t *testing.T) {
 	t.Parallel()
-	r := startReplica(t)
+	r := startReplica(t, func(config *Config) { config.interruptTimeout = testTimeout / 4 })
 	const waitsLong = "options='-c slipstream.wait_timeout=1min'"
 	earlier, later, answered := r.connect(waitsLong), r.connect(waitsLong), r.connect()
 	answered.expect("BEGIN; TABLE counter", "1 T")
@@ -32,7 +32,7 @@ func TestLockHolderStartsAgainUnlessItHasSentARow(t *testing.T) {
 	}
 	r.exec("TRUNCATE counter; INSERT INTO counter VALUES (2)")
 	r.publish()
-	answered.expectResponse("query of a transaction that has sent a row", "!40001 E", "!40001 closed")
+	answered.expectResponse("query of a transaction that has sent a row", "!40001 E")
 	earlier.expectResponse("query from before the barrier", "2 I")
 	if actual, expected := later.receive(true), "ParseComplete BindComplete 2 [SELECT 1] T"; actual != expected {
 		t.Errorf("query from after the barrier: got %q, expected %q", actual, expected)

@@ -30,7 +30,6 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: onlineFixture})
 		primary, store := clustertest.Connect(t, c.PrimaryDSN), c.ConnectStore(t, 0)
 		holding, late, fresh := connectReplica(t, c), connectReplica(t, c), connectReplica(t, c)
-		pgtest.Exec(t, fresh, "SET slipstream.wait_timeout = '3s'") // DEBUG
 		checkCurrent := func(reader *pgx.Conn, sql, primarySQL string) {
 			t.Helper()
 			if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, primary, primarySQL); actual != expected {

@@ -12,12 +12,13 @@ import (
 
 // listReconciliations returns every combination of the fields.
 func listReconciliations() (events []Event) {
-	const fieldCount = 14
+	const fieldCount = 15
 	for bits := range 1 << fieldCount {
 		var e Reconciliation
 		var isRefused bool
 		for index, field := range [fieldCount]*bool{&isRefused, &e.IsLeaf, &e.IsMaterializedView, &e.IsSeeding, &e.IsStarting, &e.IsAlwaysCopied,
-			&e.IsEmpty, &e.IsAbsent, &e.HasUnreliableLog, &e.IsRewritten, &e.IsRepublished, &e.IsWrittenByScript, &e.HasOutdatedValues, &e.IsAltered} {
+			&e.IsEmpty, &e.IsAbsent, &e.HasUnreliableLog, &e.IsRewritten, &e.IsRepublished, &e.IsWrittenByScript, &e.HasOutdatedValues, &e.IsAltered,
+			&e.IsRefreshedConcurrently} {
 			*field = bits>>index&1 == 1
 		}
 		if isRefused {
