@@ -148,7 +148,7 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	for _, conn := range []*pgx.Conn{beforeCreation, beforeRequest, duringCopy} {
 		pgtest.Exec(t, conn, "ROLLBACK")
 	}
-	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname !~ '^slipstream_(object|trigger|setting)_')")
+	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname !~ '^slipstream_(object|trigger|setting|link)_')")
 	stop()
 	_, err := p.reader.PgConn().CopyTo(ctx, io.Discard, "COPY t TO STDOUT")
 	p.must(err)
