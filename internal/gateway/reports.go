@@ -234,9 +234,10 @@ func (s *session) applyFindings() {
 // refuse fails the group with a refusal of the store.
 func (s *session) refuse(code, message string, isTransient bool) {
 	refusal := &pgwire.Error{Code: code, Message: message}
-	if code == pgerrcode.SerializationFailure {
+	switch code {
+	case pgerrcode.SerializationFailure:
 		refusal.Hint = "Retry the transaction."
-	} else if code == refreshGuardCode {
+	case refreshGuardCode:
 		refusal.Code = pgerrcode.ObjectNotInPrerequisiteState
 	}
 	if s.checkInterruption() && isTransient {
