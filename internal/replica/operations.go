@@ -142,6 +142,7 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 	return verify.Run(ctx, verify.Config{
 		LocateSnapshot: n.newAuxiliaryRelayConfig("verify").LocateSnapshot,
 		PrimaryDSN:     n.config.PrimaryDSN, Tables: tables, IsPartial: len(request.Tables) > 0, OverriddenSettings: n.config.Schema.OverriddenSettings,
+		MaxSnapshotAge: n.config.CopySnapshotAge, RangeBytes: n.config.CopyRangeBytes,
 		Subscribe: func(history change.History, after change.Position) verify.Subscription {
 			return relay.Subscribe(n.newAuxiliaryRelayConfig("verify"), history, after)
 		},

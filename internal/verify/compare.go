@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -25,6 +27,8 @@ const (
 	maxBucketCount = 1 << 20
 )
 
+var errOtherColumns = errors.New("the columns differ")
+
 // side is the primary's or the replica's part in a comparison.
 type side int
 
@@ -38,9 +42,20 @@ type visitFunc func(side side, row *row, count int64)
 
 // comparer compares tables of two snapshots.
 type comparer struct {
-	readers [2][]*scan.Reader
-	store   *scan.Snapshot
-	types   containerTypes
+	readers   [2][]*scan.Reader
+	snapshots [2]*scan.Snapshot
+	types     containerTypes
+	// rangeBytes is Config.RangeBytes. No further part of a table begins after deadline.
+	rangeBytes int64
+	deadline   time.Time
+}
+
+// tableProgress is the comparison of a table's keys through end. Its Outcome is empty while further keys remain.
+type tableProgress struct {
+	TableResult
+	order       keyOrder
+	end         keyBound
+	isDifferent bool
 }
 
 // comparison is one table on both sides, with the changes that the primary's side lacks.
@@ -48,17 +63,21 @@ type comparison struct {
 	*comparer
 	tables  [2]*scan.Table
 	changes []change.Change
+	// part has the keys that are being compared, and ranges cover it on each side.
+	part   keyRange
+	ranges [2][]scan.BlockRange
 }
 
-func newComparer(ctx context.Context, primary, store *scan.Snapshot) (_ *comparer, err error) {
-	c := &comparer{store: store}
+func newComparer(ctx context.Context, config Config, primary, store *scan.Snapshot) (_ *comparer, err error) {
+	c := &comparer{snapshots: [2]*scan.Snapshot{primarySide: primary, replicaSide: store},
+		rangeBytes: cmp.Or(config.RangeBytes, scan.DefaultRangeBytes), deadline: time.Now().Add(cmp.Or(config.MaxSnapshotAge, time.Minute))}
 	if err := store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
 		c.types, err = loadContainerTypes(ctx, conn)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	for side, snapshot := range []*scan.Snapshot{primarySide: primary, replicaSide: store} {
+	for side, snapshot := range c.snapshots {
 		for range min(maxReadersPerSide, max(1, scheduling.GetCount()/4)) {
 			reader, err := snapshot.OpenReader(ctx)
 			if err != nil {
@@ -77,40 +96,93 @@ func (c *comparer) close() {
 	}
 }
 
-func (c *comparer) compareTable(ctx context.Context, table tablestate.Table, changes []change.Change) (TableResult, error) {
+// compareTable continues earlier, which it leaves unchanged.
+func (c *comparer) compareTable(ctx context.Context, table tablestate.Table, changes []change.Change, earlier tableProgress) (tableProgress, error) {
+	endWith := func(outcome Outcome, reason string) (tableProgress, error) {
+		return tableProgress{TableResult: TableResult{Outcome: outcome, Reason: reason}}, nil
+	}
 	switch table.State {
 	case tablestate.Unreplicated:
-		return TableResult{Outcome: OutcomeNotReplicated, Reason: table.Reason}, nil
+		return endWith(OutcomeNotReplicated, table.Reason)
 	case tablestate.Copying:
-		return TableResult{Outcome: OutcomeUnverified, Reason: "it is being copied: " + table.Reason}, nil
+		return endWith(OutcomeUnverified, "it is being copied: "+table.Reason)
 	}
-	result, err := (&comparison{comparer: c, changes: changes}).run(ctx, table)
+	progress, err := (&comparison{comparer: c, changes: changes}).run(ctx, table, earlier)
 	switch {
 	case errors.Is(err, scan.ErrTableChanged):
-		return TableResult{Outcome: OutcomeUnverified, Reason: scan.ErrTableChanged.Error()}, nil
-	case errors.Is(err, scan.ErrTableUnreadable):
-		return TableResult{Outcome: OutcomeUnverified, Reason: err.Error()}, nil
+		return endWith(OutcomeUnverified, scan.ErrTableChanged.Error())
+	case errors.Is(err, scan.ErrTableUnreadable), errors.Is(err, errWindowUnusable):
+		return endWith(OutcomeUnverified, err.Error())
+	case errors.Is(err, errOtherColumns):
+		return endWith(OutcomeDifferent, err.Error())
 	case errors.Is(err, pgx.ErrNoRows):
-		return TableResult{Outcome: OutcomeDifferent, Reason: "the primary has no table of this name"}, nil
+		return endWith(OutcomeDifferent, "the primary has no table of this name")
 	}
-	return result, err
+	return progress, err
 }
 
-func (c *comparison) run(ctx context.Context, table tablestate.Table) (result TableResult, err error) {
+func (c *comparison) run(ctx context.Context, table tablestate.Table, progress tableProgress) (_ tableProgress, err error) {
 	for side := range c.tables {
-		if c.tables[side], err = c.readers[side][0].Describe(ctx, table, scan.DefaultRangeBytes); err != nil {
-			return result, err
+		if c.tables[side], err = c.readers[side][0].Describe(ctx, table, c.rangeBytes); err != nil {
+			return progress, err
 		}
 		if len(c.tables[side].ColumnTypes) != len(table.Columns) || !slices.Equal(c.tables[side].GeneratedColumns, c.tables[primarySide].GeneratedColumns) {
-			return TableResult{Outcome: OutcomeDifferent, Reason: "the columns differ"}, nil
+			return progress, errOtherColumns
 		}
+		c.ranges[side] = c.tables[side].Ranges
 	}
 	if len(c.tables[replicaSide].GeneratedColumns) > 0 {
 		if err := c.removeGeneratedValues(ctx, table); err != nil {
-			return result, err
+			return progress, err
 		}
 	}
-	heapBytes := max(c.tables[primarySide].Statistics.HeapBytes, c.tables[replicaSide].Statistics.HeapBytes)
+	var order keyOrder
+	if len(c.ranges[primarySide]) > maxWholeRangeCount {
+		if order, err = c.findKeyOrder(ctx); err != nil {
+			return progress, err
+		}
+	}
+	if !slices.Equal(order, progress.order) {
+		progress = tableProgress{order: order}
+	}
+	for {
+		heapBytes := max(c.tables[primarySide].Statistics.HeapBytes, c.tables[replicaSide].Statistics.HeapBytes)
+		if order != nil {
+			if c.part, c.ranges[primarySide], err = c.choosePart(ctx, order, progress.end); err != nil {
+				return progress, err
+			}
+			c.ranges[replicaSide], heapBytes = c.ranges[primarySide], rangesPerPart*c.rangeBytes
+		}
+		result, err := c.comparePart(ctx, heapBytes, len(progress.Differences) < maxDifferences)
+		if err != nil {
+			return progress, err
+		}
+		if progress.addPart(result, c.part.upper); progress.Outcome != "" || time.Now().After(c.deadline) {
+			return progress, nil
+		}
+	}
+}
+
+// addPart takes the result for the keys through end.
+func (p *tableProgress) addPart(part TableResult, end keyBound) {
+	p.end, p.isDifferent = end, p.isDifferent || part.Outcome == OutcomeDifferent
+	p.PrimaryRows, p.ReplicaRows = p.PrimaryRows+part.PrimaryRows, p.ReplicaRows+part.ReplicaRows
+	differences := slices.SortedFunc(slices.Values(slices.Concat(p.Differences, part.Differences)), func(a, b Difference) int {
+		return cmp.Or(cmp.Compare(len(a.Key), len(b.Key)), cmp.Compare(a.Key, b.Key))
+	})
+	p.Differences = differences[:min(len(differences), maxDifferences)]
+	p.HasMoreDifferences = p.HasMoreDifferences || part.HasMoreDifferences || len(differences) > maxDifferences
+	switch {
+	case end.values != nil:
+	case p.isDifferent:
+		p.Outcome = OutcomeDifferent
+	default:
+		p.Outcome = OutcomeEqual
+	}
+}
+
+// comparePart compares the rows of c.part, which have about heapBytes. With namesKeys it reads them again if they differ.
+func (c *comparison) comparePart(ctx context.Context, heapBytes int64, namesKeys bool) (result TableResult, err error) {
 	// The primary's rows add to a bucket and the replica's subtract, so equal rows leave zero.
 	buckets := make([]atomic.Uint64, min(maxBucketCount, heapBytes/bucketBytes+1))
 	var rowCounts [2]atomic.Int64
@@ -128,15 +200,16 @@ func (c *comparison) run(ctx context.Context, table tablestate.Table) (result Ta
 		}
 	}
 	if len(differing) > 0 {
-		result.Outcome = OutcomeDifferent
-		err = c.listDifferences(ctx, len(buckets), differing, &result)
+		if result.Outcome, result.HasMoreDifferences = OutcomeDifferent, true; namesKeys {
+			err = c.listDifferences(ctx, len(buckets), differing, &result)
+		}
 	}
 	return result, err
 }
 
 // removeGeneratedValues gives the changes the layout of the table.
 func (c *comparison) removeGeneratedValues(ctx context.Context, table tablestate.Table) error {
-	return c.store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
+	return c.snapshots[replicaSide].QueryCatalog(ctx, func(conn *pgx.Conn) error {
 		projection, err := tablestate.LoadProjection(ctx, conn, table)
 		for index := range c.changes {
 			c.changes[index] = *projection.Apply(&c.changes[index])
@@ -231,18 +304,25 @@ func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) erro
 			if err != nil {
 				return err
 			}
-			var exists bool
-			if previousHashes, exists = rows[removed.keyHash]; !exists {
-				return fmt.Errorf("the log changes a row of table %s that the primary's snapshot lacks", c.tables[replicaSide].QualifiedName())
+			if c.part.containsRow(removed.values) {
+				var exists bool
+				if previousHashes, exists = rows[removed.keyHash]; !exists {
+					return fmt.Errorf("the log changes a row of table %s that the primary's snapshot lacks", c.tables[replicaSide].QualifiedName())
+				}
+				copy(removed.columnHashes, previousHashes)
+				hasher.hashColumns(removed)
+				visit(primarySide, removed, -1)
 			}
-			copy(removed.columnHashes, previousHashes)
-			hasher.hashColumns(removed)
-			visit(primarySide, removed, -1)
 		}
 		if rowChange.Op != change.OpDelete {
 			added, err := hasher.hashTuple(rowChange.New, previousHashes)
 			if err != nil {
 				return err
+			}
+			if !c.part.containsRow(added.values) {
+				continue
+			} else if previousHashes == nil && slices.ContainsFunc(added.values, change.Value.IsUnchanged) {
+				return fmt.Errorf("%w: one moves a row with an out-of-line value into the keys that are being compared", errWindowUnusable)
 			}
 			rows[added.keyHash] = slices.Clone(added.columnHashes)
 			visit(primarySide, added, 1)
@@ -268,8 +348,8 @@ func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) 
 	for _, reader := range c.readers[side] {
 		group.Go(func() error {
 			hasher := c.newHasher()
-			for index := nextIndex.Add(1) - 1; index < int64(len(table.Ranges)); index = nextIndex.Add(1) - 1 {
-				if err := reader.CopyRange(ctx, table, table.Ranges[index], strings.Join(expressions, ", "), true, &copyParser{hasher: hasher, visit: visit}); err != nil {
+			for index := nextIndex.Add(1) - 1; index < int64(len(c.ranges[side])); index = nextIndex.Add(1) - 1 {
+				if err := reader.CopyRange(ctx, table, c.ranges[side][index], strings.Join(expressions, ", "), true, &copyParser{hasher: hasher, visit: visit}); err != nil {
 					return err
 				}
 			}

@@ -1,10 +1,8 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -30,7 +28,7 @@ type keyEntry struct {
 	key change.Tuple
 }
 
-// listDifferences reads the table again, and names the keys in some of the differing buckets.
+// listDifferences reads the part again, and names the keys in some of the differing buckets.
 func (c *comparison) listDifferences(ctx context.Context, bucketCount int, differing []int, result *TableResult) error {
 	rowsPerBucket := int(max(result.PrimaryRows, result.ReplicaRows))/bucketCount + 1
 	inspectedCount := min(len(differing), maxDifferences, max(1, maxInspectedRows/rowsPerBucket))
@@ -59,7 +57,7 @@ func (c *comparison) listDifferences(ctx context.Context, bucketCount int, diffe
 	}
 
 	result.HasMoreDifferences = inspectedCount < len(differing)
-	return c.store.QueryCatalog(ctx, func(conn *pgx.Conn) error { return c.addDifferences(ctx, conn, entries, keyIndexes, result) })
+	return c.snapshots[replicaSide].QueryCatalog(ctx, func(conn *pgx.Conn) error { return c.addDifferences(ctx, conn, entries, keyIndexes, result) })
 }
 
 func (c *comparison) addDifferences(ctx context.Context, store *pgx.Conn, entries map[uint64]*keyEntry, keyIndexes []int, result *TableResult) error {
@@ -77,9 +75,6 @@ func (c *comparison) addDifferences(ctx context.Context, store *pgx.Conn, entrie
 		}
 		result.Differences = append(result.Differences, Difference{Key: key, Kind: entry.getKind()})
 	}
-	slices.SortFunc(result.Differences, func(a, b Difference) int {
-		return cmp.Or(cmp.Compare(len(a.Key), len(b.Key)), cmp.Compare(a.Key, b.Key))
-	})
 	return nil
 }
 

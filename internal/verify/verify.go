@@ -8,6 +8,8 @@
 //
 // Both sides are reduced to sums of row hashes in buckets that are chosen by key. Only if a bucket
 // differs is the table read again, to name the keys.
+//
+// After Config.MaxSnapshotAge it continues on a new pair of snapshots. So a large table is compared in parts, which are ranges of its key.
 package verify
 
 import (
@@ -49,6 +51,9 @@ type Config struct {
 	IsPartial bool
 	// OverriddenSettings are the lower-case names of the settings that the replica does not take from the primary.
 	OverriddenSettings []string
+	// MaxSnapshotAge is the time after which no further table or part begins on a snapshot. RangeBytes are read under one lock. Both are optional.
+	MaxSnapshotAge time.Duration
+	RangeBytes     int64
 }
 
 // Result is the outcome of Run.
@@ -66,6 +71,8 @@ type verification struct {
 	Result
 	config  Config
 	pending map[change.TableID]*TableResult
+	// started has the pending tables of which some parts have been compared.
+	started map[change.TableID]tableProgress
 	// suspects are the differences of the previous comparison of definitions. Deparsing ignores the snapshot, and a
 	// reload has no position, so a difference counts only when two comparisons in a row have found it.
 	suspects []DefinitionDifference
@@ -95,8 +102,7 @@ type TableResult struct {
 	Name    string  `json:"name"`
 	Outcome Outcome `json:"outcome"`
 	Reason  string  `json:"reason,omitempty"`
-	// Position is where both sides were compared. It is the same for all tables, except for those
-	// that a schema change made Run compare again.
+	// Position is where both sides were compared. It is that of the last part of a table that needed several snapshots.
 	Position    change.Position `json:"position"`
 	PrimaryRows int64           `json:"primary_rows"`
 	ReplicaRows int64           `json:"replica_rows"`
@@ -123,7 +129,7 @@ type Difference struct {
 
 // Run compares the definitions and config.Tables. The result has one entry for each of those.
 func Run(ctx context.Context, config Config) (Result, error) {
-	v := &verification{config: config, pending: map[change.TableID]*TableResult{}, Result: Result{
+	v := &verification{config: config, pending: map[change.TableID]*TableResult{}, started: map[change.TableID]tableProgress{}, Result: Result{
 		Tables: make([]TableResult, len(config.Tables)), IsPartial: config.IsPartial, DefinitionError: "they changed during every attempt",
 	}}
 	for index, table := range config.Tables {
@@ -134,8 +140,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if attempt > 0 && len(v.pending) == 0 && !notify.Sleep(ctx, definitionRetryDelay) {
 			return Result{}, ctx.Err()
 		}
-		err := v.comparePending(ctx)
-		if isCausedByOtherWork(err) {
+		isExpired, err := v.comparePending(ctx)
+		if isExpired {
+			attempt = -1
+		} else if isCausedByOtherWork(err) {
 			for _, result := range v.pending {
 				result.Reason = err.Error()
 			}
@@ -182,16 +190,17 @@ func isCausedByOtherWork(err error) bool {
 }
 
 // comparePending compares the pending tables at one position, and removes those that have a verdict.
-func (v *verification) comparePending(ctx context.Context) error {
+// It reports whether it has made progress and then stopped because of Config.MaxSnapshotAge.
+func (v *verification) comparePending(ctx context.Context) (isExpired bool, _ error) {
 	config, pending := v.config, v.pending
 	primary, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.LocateSnapshot, func(string) {})
 	if err != nil {
-		return fmt.Errorf("take a snapshot of the primary: %w", err)
+		return false, fmt.Errorf("take a snapshot of the primary: %w", err)
 	}
 	defer primary.Close()
 	store, err := config.OpenStore(ctx, primary.Position)
 	if err != nil {
-		return fmt.Errorf("take a snapshot of the replica at %s: %w", primary.Position, err)
+		return false, fmt.Errorf("take a snapshot of the replica at %s: %w", primary.Position, err)
 	}
 	defer store.Close()
 
@@ -199,32 +208,37 @@ func (v *verification) comparePending(ctx context.Context) error {
 	window, err := readWindow(ctx, subscription, primary.Position, store.Position, func(id change.TableID) bool { return pending[id] != nil })
 	subscription.Close()
 	if err != nil {
-		return err
+		return false, err
 	}
 	var tables []tablestate.Table
 	if err := store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
 		tables, err = tablestate.LoadTables(ctx, conn)
 		return err
 	}); err != nil {
-		return err
+		return false, err
 	}
 	tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return pending[table.ID] == nil })
 
-	verdicts := map[change.TableID]TableResult{}
+	verdicts := map[change.TableID]tableProgress{}
 	if err := primary.RunMonitored(ctx, func(ctx context.Context) error {
 		return store.RunMonitored(ctx, func(ctx context.Context) error {
 			if err := v.comparePendingDefinitions(ctx, primary, store); err != nil {
 				return err
 			}
-			comparer, err := newComparer(ctx, primary, store)
+			comparer, err := newComparer(ctx, config, primary, store)
 			if err != nil {
 				return err
 			}
 			defer comparer.close()
 			for _, table := range tables {
-				if verdicts[table.ID], err = comparer.compareTable(ctx, table, window[table.ID]); err != nil {
+				if verdicts[table.ID] = v.started[table.ID]; isExpired {
+					continue
+				}
+				if verdicts[table.ID], err = comparer.compareTable(ctx, table, window[table.ID], v.started[table.ID]); err != nil {
 					return err
 				}
+				outcome := verdicts[table.ID].Outcome
+				isExpired = outcome == "" || outcome != OutcomeUnverified && time.Now().After(comparer.deadline)
 			}
 			if err := primary.CheckTypes(ctx); err != nil {
 				return err
@@ -232,17 +246,20 @@ func (v *verification) comparePending(ctx context.Context) error {
 			return store.CheckTypes(ctx)
 		})
 	}); err != nil {
-		return err
+		return false, err
 	}
 	for id, result := range pending {
 		verdict, exists := verdicts[id]
 		if !exists {
-			verdict = TableResult{Outcome: OutcomeNotReplicated, Reason: "it was dropped"}
+			verdict.TableResult = TableResult{Outcome: OutcomeNotReplicated, Reason: "it was dropped"}
+		} else if verdict.Outcome == "" {
+			v.started[id] = verdict
+			continue
 		}
 		verdict.Name, verdict.Position = result.Name, store.Position
-		if *result = verdict; verdict.Outcome != OutcomeUnverified {
+		if *result = verdict.TableResult; verdict.Outcome != OutcomeUnverified {
 			delete(pending, id)
 		}
 	}
-	return nil
+	return isExpired, nil
 }
