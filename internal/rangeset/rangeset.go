@@ -62,6 +62,26 @@ func (s Set[T]) Complement(bounds Range[T]) (result Set[T]) {
 	return result
 }
 
+// FindFirst returns the first element of Intersect, or an empty range.
+func (s Set[T]) FindFirst(bounds Range[T]) Range[T] {
+	index := sort.Search(len(s), func(index int) bool { return s[index].End > bounds.Start })
+	if index == len(s) || s[index].Start >= bounds.End || bounds.End <= bounds.Start {
+		return Range[T]{}
+	}
+	return Range[T]{max(s[index].Start, bounds.Start), min(s[index].End, bounds.End)}
+}
+
+// FindFirstMissing returns the first element of Complement, or an empty range.
+func (s Set[T]) FindFirstMissing(bounds Range[T]) Range[T] {
+	if first := s.FindFirst(bounds); first.Len() > 0 && first.Start == bounds.Start {
+		bounds.Start = first.End
+	}
+	if next := s.FindFirst(bounds); next.Len() > 0 {
+		bounds.End = next.Start
+	}
+	return Range[T]{bounds.Start, max(bounds.Start, bounds.End)}
+}
+
 // CountMissing returns the number of integers within bounds that are not in the set.
 func (s Set[T]) CountMissing(bounds Range[T]) T {
 	count := bounds.Len()

@@ -40,6 +40,10 @@ func TestSetMatchesABitmap(t *testing.T) {
 			assertSet("Add", set, expected)
 			assertSet("Intersect", set.Intersect(bounds), toBitmap(bounds)&expected)
 			assertSet("Complement", set.Complement(bounds), missing)
+			getFirst := func(all Set[uint64]) uint64 { return toBitmap(all[:min(len(all), 1)]...) }
+			if toBitmap(set.FindFirst(bounds)) != getFirst(set.Intersect(bounds)) || toBitmap(set.FindFirstMissing(bounds)) != getFirst(set.Complement(bounds)) {
+				t.Fatalf("FindFirst or FindFirstMissing is wrong for %v in %v", bounds, set)
+			}
 			if set.CountMissing(bounds) != uint64(bits.OnesCount64(missing)) || set.Contains(bounds.Start) != (expected>>bounds.Start&1 == 1) {
 				t.Fatalf("CountMissing or Contains is wrong for %v in %v", bounds, set)
 			}

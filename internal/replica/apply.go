@@ -27,6 +27,7 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/catalogscan"
 	"slipstream/internal/store/fillfactor"
+	"slipstream/internal/store/integrity"
 	"slipstream/internal/store/vacuum"
 	"slipstream/internal/watchdog"
 )
@@ -38,7 +39,6 @@ const (
 	stalledRecoveryTimeout = time.Second
 	flushPeriod            = 200 * time.Millisecond
 	inspectionPeriod       = time.Second
-	sizeRecordPeriod       = 2 * time.Second
 	finalRecordTimeout     = 2 * time.Second
 )
 
@@ -299,7 +299,7 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 
 func (n *node) checkFiles(ctx context.Context, conn *pgx.Conn) error {
 	var schedule catalogscan.Schedule
-	return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
+	return notify.RepeatPeriodically(ctx, integrity.ScrubPeriod, func() error {
 		if err := schedule.RunIfDue(ctx, conn, func() error { return n.fileGuard.RecordSizes(ctx, conn) }); err != nil {
 			return err
 		}

@@ -67,8 +67,9 @@ type capacity struct {
 
 func measureCapacity(config Config) capacity {
 	c := capacity{Config: config, memoryBytes: postgres.GetMemoryBytes()}
-	// The kernel can reclaim neither of these kinds of a control group's pages. The second file is that of version 1.
-	usedBytes := sumCounters("/sys/fs/cgroup/memory.stat", "anon", "shmem") + sumCounters("/sys/fs/cgroup/memory/memory.stat", "total_rss", "total_shmem")
+	// The kernel can reclaim neither of these kinds of a control group's pages. The second names are those of version 1.
+	group, _ := postgres.FindMemoryGroup()
+	usedBytes := max(sumCounters(group+"/memory.stat", "anon", "shmem"), sumCounters(group+"/memory.stat", "total_rss", "total_shmem"))
 	c.freeMemoryBytes = min(sumCounters("/proc/meminfo", "MemAvailable:")<<10, c.memoryBytes-usedBytes)
 	var status unix.Statfs_t
 	if err := unix.Statfs(config.MemoryDirectory, &status); err == nil && status.Blocks == 0 { // It has no size limit.

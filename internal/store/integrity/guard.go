@@ -38,15 +38,15 @@ type Guard struct {
 	wasShutDown   bool
 	// hadNoOpenTransaction is set if the server was shut down without a prepared transaction.
 	hadNoOpenTransaction bool
-	// scrubQueue holds the paths that the current pass of ScrubPages has yet to finish, and
-	// scrubPage the index of the next page in the first of them.
-	scrubQueue []string
-	scrubPage  int64
+	// scrubQueue holds the paths that the current pass of ScrubPages has yet to finish.
+	scrubQueue  []string
+	reader      pageReader
+	memoryBytes int64
 }
 
 // New returns a Guard that keeps its record at path. Without that file it expects nothing.
 func New(server *postgres.Server, path string) *Guard {
-	return &Guard{server: server, record: recordFile{path: path, guardRecord: guardRecord{Files: map[string]*fileRecord{}}}}
+	return &Guard{server: server, memoryBytes: postgres.GetMemoryBytes(), record: recordFile{path: path, guardRecord: guardRecord{Files: map[string]*fileRecord{}}}}
 }
 
 // relation is a committed, WAL-logged relation that has storage.
@@ -87,7 +87,7 @@ func (g *Guard) readControlFile(ctx context.Context) (redo walLocation, isShutDo
 
 // InspectFiles compares the files of the stopped server with the record, and stores the result for CheckRelations.
 func (g *Guard) InspectFiles(ctx context.Context) error {
-	g.isChecked, g.hadNoOpenTransaction, g.scrubQueue, g.scrubPage = false, false, nil, 0
+	g.isChecked, g.hadNoOpenTransaction, g.scrubQueue = false, false, nil
 	if err := g.record.read(); err != nil || len(g.record.Files) == 0 {
 		return err
 	}
@@ -204,12 +204,15 @@ func (g *Guard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
 		file.applyCheckpoint(redoLSN)
 		file.applyObservation(relations[path], measured, insertLSN)
 		if redoLSN != g.redoLSN {
-			file.nextUnreadPage = 0 // The checkpoint has written pages that were zero on disk.
+			file.restartGapReading()
 		}
 	}
 	g.redoLSN = redoLSN
 	if !isTruncating || g.record.WALStart == (walLocation{}) {
 		g.record.WALStart = flush
+	}
+	if g.isChecked {
+		return g.record.writeIfDue()
 	}
 	return g.record.write()
 }

@@ -21,6 +21,8 @@ const (
 	recordVersion = 2
 	// maxGrowthSteps bounds the record's size between two checkpoints.
 	maxGrowthSteps = 16
+	// maxPromptRecordBytes is the most that writing the record costs in each ScrubPeriod, on average. It holds 25,000 files or 100,000 gaps.
+	maxPromptRecordBytes = 4 << 20
 )
 
 // walLocation is a position in the store's own WAL, with the name of the file that holds it.
@@ -62,15 +64,33 @@ type fileRecord struct {
 	modificationTime time.Time
 	// isScrubbed is set if the relation's access method is known never to zero a page.
 	isScrubbed bool
-	// nextUnreadPage is where ScrubPages continues to extend UsedPages.
-	nextUnreadPage int64
+	// ScrubPages continues to extend UsedPages at nextUnreadPage, and below that at nextGapPage. The file had gapReadTime when the latter was last reset.
+	nextUnreadPage, nextGapPage int64
+	gapReadTime                 time.Time
+	// isReduced is set while the record on disk expects more than this one.
+	isReduced bool
+}
+
+// restartGapReading follows a checkpoint, which can have written pages that were zero on disk.
+func (f *fileRecord) restartGapReading() {
+	if f.nextGapPage >= min(f.nextUnreadPage, f.DurablePages) && !f.modificationTime.Equal(f.gapReadTime) {
+		f.nextGapPage = 0
+		// A write within the clock's tick could leave the time unchanged.
+		if time.Since(f.modificationTime) > time.Second {
+			f.gapReadTime = f.modificationTime
+		}
+	}
 }
 
 // limitPages removes every expectation from index pageCount on.
 func (f *fileRecord) limitPages(pageCount int64) {
-	f.Pages, f.DurablePages, f.nextUnreadPage = min(f.Pages, pageCount), min(f.DurablePages, pageCount), min(f.nextUnreadPage, pageCount)
+	f.isReduced = f.isReduced || pageCount < f.Pages
+	f.Pages, f.DurablePages = min(f.Pages, pageCount), min(f.DurablePages, pageCount)
+	f.nextUnreadPage, f.nextGapPage = min(f.nextUnreadPage, pageCount), min(f.nextGapPage, pageCount)
 	f.Growth = slices.DeleteFunc(f.Growth, func(step growthStep) bool { return step.Pages > pageCount })
-	f.UsedPages = f.UsedPages.Intersect(rangeset.NewRange(0, pageCount))
+	if count := len(f.UsedPages); count > 0 && f.UsedPages[count-1].End > pageCount {
+		f.UsedPages = f.UsedPages.Intersect(rangeset.NewRange(0, pageCount))
+	}
 }
 
 func (f *fileRecord) applyCheckpoint(redoLSN pglogrepl.LSN) {
@@ -120,14 +140,16 @@ type guardRecord struct {
 	// Losses is the result of InspectFiles. It is stored because recovery can extend a short file with empty pages.
 	Losses    map[string]pageLoss `json:"losses,omitempty"`
 	CommitLog commitLogRecord     `json:"commit_log"`
+	Scrub     scrubPosition       `json:"scrub,omitzero"`
 }
 
 // recordFile is a guardRecord with its location on disk.
 type recordFile struct {
 	guardRecord
 	path string
-	// written is the latest content of the file, without the LSN of WALStart.
-	written []byte
+	// written is the latest content of the file, without the LSN of WALStart and with a rounded Scrub. It was compared at checkTime.
+	written   []byte
+	checkTime time.Time
 }
 
 func (r *recordFile) read() error {
@@ -195,22 +217,41 @@ func (r *guardRecord) decodeVersion1(content []byte) error {
 	return r.WALStart.LSN.Scan(old.Observed.Start.LSN)
 }
 
-// write replaces the file, unless only WALStart has advanced, and within its segment.
-func (r *recordFile) write() error {
-	r.Version = recordVersion
-	withoutLSN := r.guardRecord
-	withoutLSN.WALStart.LSN = 0
-	summary, err := json.Marshal(withoutLSN)
-	if err != nil || bytes.Equal(summary, r.written) {
-		return err
+// writeIfDue is write, but lets a large record lag behind the growth of the files.
+func (r *recordFile) writeIfDue() error {
+	isDue := len(r.written) <= maxPromptRecordBytes || time.Since(r.checkTime) >= time.Duration(len(r.written)/maxPromptRecordBytes)*ScrubPeriod
+	for _, file := range r.Files {
+		isDue = isDue || file.isReduced
 	}
-	content, err := json.Marshal(r.guardRecord)
+	if !isDue {
+		return nil
+	}
+	return r.write()
+}
+
+// write replaces the file, unless only WALStart and Scrub have advanced, and little.
+func (r *recordFile) write() error {
+	r.Version, r.checkTime = recordVersion, time.Now()
+	rounded := r.guardRecord
+	if rounded.WALStart.LSN, rounded.Scrub.PageIndex = 0, r.Scrub.PageIndex/segmentPages; rounded.Scrub.PageIndex == 0 {
+		rounded.Scrub.Path = ""
+	}
+	summary, err := json.Marshal(rounded)
 	if err != nil {
 		return err
 	}
-	if err := datadir.WriteFile(r.path, content); err != nil {
-		return err
+	if !bytes.Equal(summary, r.written) {
+		content, err := json.Marshal(r.guardRecord)
+		if err != nil {
+			return err
+		}
+		if err := datadir.WriteFile(r.path, content); err != nil {
+			return err
+		}
 	}
 	r.written = summary
+	for _, file := range r.Files {
+		file.isReduced = false
+	}
 	return nil
 }

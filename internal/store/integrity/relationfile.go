@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"syscall"
 	"time"
 
 	"slipstream/internal/rangeset"
@@ -111,7 +111,11 @@ func (h *pageHeader) isUsed() bool {
 const readPageCount = 1 << 20 / pageBytes
 
 // pageReader reads relations' pages. The zero value is ready.
-type pageReader struct{ buffer []byte }
+type pageReader struct {
+	// isDirect bypasses the page cache, where the file system allows that.
+	isDirect bool
+	buffer   []byte
+}
 
 // readPages calls visit for each of the pages, in order. It skips those that do not exist.
 func (r *pageReader) readPages(firstPath string, pages pageRange, visit func(pageIndex int64, page *[pageBytes]byte)) error {
@@ -119,6 +123,10 @@ func (r *pageReader) readPages(firstPath string, pages pageRange, visit func(pag
 		segmentIndex := pages.Start / segmentPages
 		end := min(pages.End, (segmentIndex+1)*segmentPages)
 		err := r.readSegment(getSegmentPath(firstPath, segmentIndex), rangeset.NewRange(pages.Start, end), visit)
+		if r.isDirect && errors.Is(err, syscall.EINVAL) {
+			r.isDirect = false
+			continue
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -128,15 +136,21 @@ func (r *pageReader) readPages(firstPath string, pages pageRange, visit func(pag
 }
 
 func (r *pageReader) readSegment(segmentPath string, pages pageRange, visit func(pageIndex int64, page *[pageBytes]byte)) error {
-	file, err := os.Open(segmentPath)
+	flags := os.O_RDONLY
+	if r.isDirect {
+		flags |= syscall.O_DIRECT
+	}
+	file, err := os.OpenFile(segmentPath, flags, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if r.buffer == nil {
+		r.buffer = make([]byte, readPageCount*pageBytes) // Go aligns so large an allocation to 8 KiB.
+	}
 	for err == nil && pages.Len() > 0 {
-		size := int(min(pages.Len(), readPageCount)) * pageBytes
-		r.buffer = slices.Grow(r.buffer[:0], size)[:size]
-		size, err = file.ReadAt(r.buffer, pages.Start%segmentPages*pageBytes)
+		var size int
+		size, err = file.ReadAt(r.buffer[:min(pages.Len(), readPageCount)*pageBytes], pages.Start%segmentPages*pageBytes)
 		for offset := 0; offset+pageBytes <= size; offset, pages.Start = offset+pageBytes, pages.Start+1 {
 			visit(pages.Start, (*[pageBytes]byte)(r.buffer[offset:]))
 		}
@@ -144,7 +158,7 @@ func (r *pageReader) readSegment(segmentPath string, pages pageRange, visit func
 	return err
 }
 
-// readPageHeaders is readPages for the headers.
-func readPageHeaders(firstPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
-	return new(pageReader).readPages(firstPath, pages, func(pageIndex int64, page *[pageBytes]byte) { visit(pageIndex, (*pageHeader)(page[:])) })
+// readHeaders is readPages for the headers.
+func (r *pageReader) readHeaders(firstPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
+	return r.readPages(firstPath, pages, func(pageIndex int64, page *[pageBytes]byte) { visit(pageIndex, (*pageHeader)(page[:])) })
 }

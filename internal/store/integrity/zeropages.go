@@ -51,8 +51,9 @@ func FindSuspectTables(ctx context.Context, conn *pgx.Conn, dataDirectory string
 	if err != nil {
 		return nil, fmt.Errorf("list the tables with zero pages: %w", err)
 	}
+	var reader pageReader
 	for _, listed := range heaps {
-		zeroPages, err := selectZeroPages(filepath.Join(dataDirectory, listed.Path), candidates[listed.Path])
+		zeroPages, err := reader.selectZeroPages(filepath.Join(dataDirectory, listed.Path), candidates[listed.Path])
 		if err != nil {
 			return nil, err
 		}
@@ -69,9 +70,9 @@ func FindSuspectTables(ctx context.Context, conn *pgx.Conn, dataDirectory string
 	return suspects, nil
 }
 
-func selectZeroPages(path string, candidates pageSet) (zeroPages pageSet, _ error) {
+func (r *pageReader) selectZeroPages(path string, candidates pageSet) (zeroPages pageSet, _ error) {
 	for _, pages := range candidates {
-		if err := readPageHeaders(path, pages, func(pageIndex int64, header *pageHeader) {
+		if err := r.readHeaders(path, pages, func(pageIndex int64, header *pageHeader) {
 			if header.isNew() {
 				zeroPages.Add(rangeset.NewRange(pageIndex, pageIndex+1))
 			}
@@ -84,7 +85,7 @@ func selectZeroPages(path string, candidates pageSet) (zeroPages pageSet, _ erro
 
 // findReference reports whether the B-tree at indexPath names one of heapPages, or has itself lost a page.
 func findReference(ctx context.Context, indexPath string, heapPages, indexCandidates pageSet) (bool, error) {
-	indexPages, err := selectZeroPages(indexPath, indexCandidates)
+	indexPages, err := new(pageReader).selectZeroPages(indexPath, indexCandidates)
 	if err != nil {
 		return false, err
 	}
