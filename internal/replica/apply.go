@@ -120,7 +120,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.WatchTableStates(ctx, conn) },
 			"follow the relay's source":               func(conn *pgx.Conn) error { return s.followRelaySource(ctx, conn, engine) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
-			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
+			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn, engine) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
 			"analyze partitioned tables":              func(conn *pgx.Conn) error { return vacuum.AnalyzeParents(ctx, conn) },
 			"serve clones":                            func(conn *pgx.Conn) error { return s.serveClones(ctx, conn, database, engine) },
@@ -297,7 +297,8 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 	})
 }
 
-func (n *node) checkFiles(ctx context.Context, conn *pgx.Conn) error {
+func (n *node) checkFiles(ctx context.Context, conn *pgx.Conn, engine *apply.Engine) error {
+	n.fileGuard.IsLagging = func() bool { return n.isApplyLagging(engine) }
 	var schedule catalogscan.Schedule
 	return notify.RepeatPeriodically(ctx, integrity.ScrubPeriod, func() error {
 		if err := schedule.RunIfDue(ctx, conn, func() error { return n.fileGuard.RecordSizes(ctx, conn) }); err != nil {

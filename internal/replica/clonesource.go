@@ -58,15 +58,7 @@ func (n *node) serveClones(ctx context.Context, conn *pgx.Conn, database string,
 		WaitUntilCommitted: func(ctx context.Context, position change.Position) error {
 			return tablesync.WaitUntilCommitted(ctx, engine, position, maxCloneSourceStaleness)
 		},
-		IsLagging: func() bool {
-			published := n.publisher.GetStatus()
-			if isFresh(published, cloneLagThreshold) {
-				return false
-			}
-			// A short staleness without a backlog can come from a disk or a network that the clone saturates. A long one is an outage.
-			status := engine.GetStatus()
-			return status.Committed < status.Received || isFresh(published, maxCloneSourceStaleness)
-		},
+		IsLagging:          func() bool { return n.isApplyLagging(engine) },
 		IsCheckpointCostly: func() bool { return time.Duration(n.estimatedRedoTime.Load()) > maxImmediateRedoTime },
 		GetMaxWALBytes: func() int64 {
 			if medium := n.medium.GetStatus(); medium.LimitBytes > 0 {
@@ -75,6 +67,17 @@ func (n *node) serveClones(ctx context.Context, conn *pgx.Conn, database string,
 			return min(maxCloneWALBytes, datadir.MeasureFreeSpace(n.server.DataDirectory())/2)
 		},
 	})
+}
+
+// isApplyLagging reports whether apply needs the resources that a clone or the scrub uses.
+func (n *node) isApplyLagging(engine *apply.Engine) bool {
+	published := n.publisher.GetStatus()
+	if isFresh(published, cloneLagThreshold) {
+		return false
+	}
+	// A short staleness without a backlog can come from a disk or a network that they saturate. A long one is an outage.
+	status := engine.GetStatus()
+	return status.Committed < status.Received || isFresh(published, maxCloneSourceStaleness)
 }
 
 func (n *node) describeCloneSource(ctx context.Context, conn *pgx.Conn) (clone.Profile, error) {

@@ -44,6 +44,7 @@ type tableDefinition struct {
 
 	mutex      sync.Mutex
 	statements map[statementKey]*rowStatement
+	probes     indexProbes
 }
 
 // column is a row of listColumnsSQL.

@@ -11,7 +11,7 @@ import (
 )
 
 // A session reads one page at a time, so uncached rows leave the disk's queue almost empty. While one waits for
-// a read, other sessions look up its remaining keys, which loads their index and table pages (journal/decisions/store/cold-data.md).
+// a read, other sessions look up its remaining keys, and its new values in the other indexes, which loads their pages (journal/decisions/store/cold-data.md).
 const (
 	// MaxPrefetchSessions is the number of a Store's connections for that.
 	MaxPrefetchSessions = 16
@@ -33,7 +33,7 @@ type prefetcher struct {
 func newPrefetcher(ctx context.Context, store *Store) *prefetcher {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	// The writer itself can hold a table's exclusive lock.
-	parameters := map[string]string{"application_name": store.name + "-prefetch", "lock_timeout": "1ms", "enable_indexonlyscan": "off"}
+	parameters := map[string]string{"application_name": store.name + "-prefetch", "lock_timeout": "1ms", "statement_timeout": "2s"}
 	pool := &prefetcher{
 		connect: func() (*session, error) { return store.openSession(ctx, parameters) }, closeSessions: cancel,
 		isWaitingForRead: new(inspector.ReadDetector).IsWaitingForRead, idle: make(chan *session, MaxPrefetchSessions),
@@ -104,8 +104,13 @@ func (j *prefetchJob) readRows(reader *session, statementRows int) *session {
 	if reader == nil {
 		reader, err = j.pool.connect()
 	}
-	for err == nil && j.addLookup(reader, statementRows) {
-		err = reader.pipeline.runStatements()
+	for err == nil {
+		definition := j.addLookup(reader, statementRows)
+		if definition == nil {
+			break
+		} else if err = reader.pipeline.runStatements(); err == nil && definition.claimIndexListing() {
+			err = definition.listProbedIndexes(reader.conn)
+		}
 	}
 	if err != nil {
 		j.stop()
@@ -116,19 +121,26 @@ func (j *prefetchJob) readRows(reader *session, statementRows int) *session {
 	return reader
 }
 
-// addLookup queues a statement for the next rows, and reports whether there were any.
-func (j *prefetchJob) addLookup(reader *session, statementRows int) bool {
+// addLookup queues the statements for the next rows. It returns their table, or nil if none remain.
+func (j *prefetchJob) addLookup(reader *session, statementRows int) *tableDefinition {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for ; len(j.operations) > 0; j.operations, j.takenCount = j.operations[:len(j.operations)-1], 0 {
-		operation := &j.operations[len(j.operations)-1]
-		end := len(operation.Rows) - j.takenCount
-		if end > 0 && len(operation.Table.Definition.(*tableDefinition).key) > 0 {
-			j.takenCount += statementRows
-			// The rows of a delete have only keys.
-			reader.addArrayStatement(&rowset.Operation{Table: operation.Table, Kind: rowset.Delete, Rows: operation.Rows[max(end-statementRows, 0):end]}, prefetchByKey, nil)
-			return true
+		operation := j.operations[len(j.operations)-1]
+		definition, end := operation.Table.Definition.(*tableDefinition), len(operation.Rows)-j.takenCount
+		if end <= 0 || len(definition.key) == 0 && operation.Kind != rowset.Insert {
+			continue
 		}
+		j.takenCount, operation.Rows = j.takenCount+statementRows, operation.Rows[max(end-statementRows, 0):end]
+		hasIndexes := definition.hasProbedIndexes()
+		if hasIndexes {
+			reader.addArrayStatement(&operation, prefetchByKey, nil)
+		}
+		if len(definition.key) > 0 && (!hasIndexes || operation.Kind == rowset.Insert) {
+			// The rows of a delete have only keys.
+			reader.addArrayStatement(&rowset.Operation{Table: operation.Table, Kind: rowset.Delete, Rows: operation.Rows}, prefetchByKey, nil)
+		}
+		return definition
 	}
-	return false
+	return nil
 }

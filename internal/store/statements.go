@@ -132,9 +132,7 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 	built.table = d.id
 	switch {
 	case key.lookup == prefetchByKey:
-		condition := d.addKeyCondition(built, key)
-		built.description = "prefetch from " + d.name
-		built.sql = fmt.Sprintf("SELECT count(*) FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
+		d.buildPrefetch(built, key)
 	case key.lookup == listComparedInputs:
 		d.buildInputStatement(built, key)
 	case key.lookup == listOtherGenerated:

@@ -26,6 +26,9 @@ import (
 // Call InspectFiles before the server starts, CheckRelations after it has recovered, and then
 // RecordSizes and ScrubPages periodically. Only those two, CheckZeroPages and VerifyFiles may be called concurrently.
 type Guard struct {
+	// IsLagging, if set, reports whether apply needs the disk. It is called by ScrubPages.
+	IsLagging func() bool
+
 	mutex  sync.Mutex
 	server *postgres.Server
 	record recordFile

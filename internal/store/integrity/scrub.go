@@ -15,18 +15,13 @@ import (
 // ScrubPeriod is the time between two calls of ScrubPages that its rates assume.
 const ScrubPeriod = 2 * time.Second
 
-// One call of ScrubPages reads at least this many pages.
+// One call of ScrubPages verifies minVerifiedPages and reads minNewPages, which is larger because a page is unprotected until it has been read once.
+// A large store gets more, so that a pass takes verifyPassTime and the first reading newPassTime.
 const (
-	// minNewPages is larger because a page is unprotected until it has been read once.
-	minNewPages      = 64 << 20 / pageBytes
-	minVerifiedPages = 8 << 20 / pageBytes
-)
-
-// A larger store gets more, so that a pass takes verifyPassTime and the first reading newPassTime. Each kind
-// of reading exceeds its minimum only within maxScrubTime, so a slow or busy disk lengthens the pass instead of apply's reads.
-const (
-	verifyPassTime, newPassTime = 12 * time.Hour, 3 * time.Hour
-	maxScrubTime                = ScrubPeriod / 5
+	minVerifiedPages, minNewPages = 8 << 20 / pageBytes, 64 << 20 / pageBytes
+	verifyPassTime, newPassTime   = 12 * time.Hour, 3 * time.Hour
+	// Each kind of reading of an uncached store exceeds minVerifiedPages only within maxScrubTime, so a slow disk lengthens the pass.
+	maxScrubTime = ScrubPeriod / 10
 )
 
 // scrubBudget is what remains of one kind of reading in one call.
@@ -35,8 +30,14 @@ type scrubBudget struct {
 	deadline                    time.Time
 }
 
-func newScrubBudget(minPages, storePages int64, passTime time.Duration) *scrubBudget {
-	return &scrubBudget{minPages, max(minPages, storePages/int64(passTime/ScrubPeriod)), time.Now().Add(maxScrubTime)}
+func (g *Guard) newScrubBudget(minPages, storePages int64, passTime time.Duration) *scrubBudget {
+	budget := &scrubBudget{minPages, max(minPages, storePages/int64(passTime/ScrubPeriod)), time.Now().Add(maxScrubTime)}
+	if storePages*pageBytes > g.memoryBytes {
+		if budget.requiredPages = minVerifiedPages; g.IsLagging != nil && g.IsLagging() {
+			budget.allowedPages = minVerifiedPages
+		}
+	}
+	return budget
 }
 
 // takePages returns the beginning of pages that may be read next, which is empty once the budget is used up.
@@ -69,10 +70,10 @@ func (g *Guard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
 	}
 	// A store that exceeds the memory would lose its cached pages to the scrub.
 	g.reader.isDirect = storePages*pageBytes > g.memoryBytes
-	if err := g.verifyUsedPages(ctx, conn, newScrubBudget(minVerifiedPages, storePages, verifyPassTime)); err != nil {
+	if err := g.verifyUsedPages(ctx, conn, g.newScrubBudget(minVerifiedPages, storePages, verifyPassTime)); err != nil {
 		return err
 	}
-	return g.readNewPages(newScrubBudget(minNewPages, storePages, newPassTime))
+	return g.readNewPages(g.newScrubBudget(minNewPages, storePages, newPassTime))
 }
 
 // VerifyFiles is RecordSizes and a whole pass of ScrubPages.
@@ -83,7 +84,7 @@ func (g *Guard) VerifyFiles(ctx context.Context, conn *pgx.Conn) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for g.scrubQueue, g.record.Scrub = nil, (scrubPosition{}); g.isChecked && ctx.Err() == nil; {
-		if err := g.verifyUsedPages(ctx, conn, newScrubBudget(minVerifiedPages, 0, verifyPassTime)); err != nil || len(g.scrubQueue) == 0 {
+		if err := g.verifyUsedPages(ctx, conn, g.newScrubBudget(minVerifiedPages, 0, verifyPassTime)); err != nil || len(g.scrubQueue) == 0 {
 			return err
 		}
 	}

@@ -52,8 +52,9 @@ func TestScrubContinuesAfterARestartAndReadsFilledGaps(t *testing.T) {
 func TestScrubBudgetFollowsTheStoreUntilItsDeadline(t *testing.T) {
 	t.Parallel()
 	const storePages = 5 << 40 / pageBytes
+	var guard Guard
 	countPages := func(timeLeft time.Duration) (pageCount int64) {
-		budget := newScrubBudget(minVerifiedPages, storePages, verifyPassTime)
+		budget := guard.newScrubBudget(minVerifiedPages, storePages, verifyPassTime)
 		budget.deadline = time.Now().Add(timeLeft)
 		for pages := rangeset.NewRange[int64](0, 1); pages.Len() > 0; pageCount += pages.Len() {
 			pages = budget.takePages(rangeset.NewRange[int64](0, storePages))
@@ -65,6 +66,10 @@ func TestScrubBudgetFollowsTheStoreUntilItsDeadline(t *testing.T) {
 	}
 	if pageCount := countPages(-time.Second); pageCount != minVerifiedPages {
 		t.Errorf("a slow disk reads %d pages, expected %d", pageCount, minVerifiedPages)
+	}
+	guard.IsLagging = func() bool { return true }
+	if pageCount := countPages(time.Hour); pageCount != minVerifiedPages {
+		t.Errorf("a lagging replica reads %d pages, expected %d", pageCount, minVerifiedPages)
 	}
 }
 

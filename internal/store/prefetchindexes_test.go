@@ -1,0 +1,49 @@
+package store
+
+import (
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestPrefetchSearchesTheIndexesThatReceiveEntries(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, `CREATE TABLE account (id text PRIMARY KEY, value varchar COLLATE "C"); INSERT INTO account SELECT generate_series(1, 1000), 'old';
+		CREATE INDEX plain ON account (value); CREATE INDEX expression ON account (lower(value)); CREATE INDEX partial ON account (value, id) WHERE id > '5';
+		CREATE INDEX pattern ON account (value text_pattern_ops, id); CREATE INDEX collated ON account (value COLLATE "POSIX"); CREATE INDEX block ON account USING brin (value);
+		UPDATE account SET value = id; ANALYZE account`)
+	reader := f.writeParts(ctx, 1)[0]
+	definition := f.defineAccountTable(reader)
+	f.require(definition.listProbedIndexes(reader.conn))
+	if indexes := definition.probes.indexes; len(indexes) != 1 {
+		t.Fatalf("the searched indexes are %v, expected only the plain one", indexes)
+	}
+	countSearches := func() int {
+		return pgtest.QueryValue[int](t, reader.conn, "SELECT pg_stat_get_xact_numscans('public.plain'::regclass) + pg_stat_get_xact_numscans('public.pattern'::regclass)")
+	}
+	key := change.Tuple{}.AppendData([]byte("7"))
+	newRow := func(value string) []rowset.Row {
+		return []rowset.Row{{Key: key, Values: change.Tuple{}.AppendData([]byte("7")).AppendData([]byte(value))}}
+	}
+	for name, testCase := range map[string]struct {
+		operation     rowset.Operation
+		expectedCount int
+	}{
+		"insert":          {rowset.Operation{Kind: rowset.Insert, Rows: newRow("new")}, 1},
+		"changed value":   {rowset.Operation{Kind: rowset.Update, Rows: newRow("new")}, 1},
+		"moved row":       {rowset.Operation{Kind: rowset.Move, Rows: newRow("new")}, 1},
+		"equal value":     {rowset.Operation{Kind: rowset.Update, Rows: newRow("7")}, 0},
+		"unchanged value": {rowset.Operation{Kind: rowset.Update, Unchanged: "\x00\x01", Rows: []rowset.Row{{Key: key, Values: change.Tuple{}.AppendData([]byte("7")).AppendUnchanged()}}}, 0},
+		"delete":          {rowset.Operation{Kind: rowset.Delete, Rows: []rowset.Row{{Key: key}}}, 0},
+	} {
+		testCase.operation.Table = definition.newTable(1)
+		earlierCount, job := countSearches(), prefetchJob{operations: []rowset.Operation{testCase.operation}}
+		job.addLookup(reader, maxPrefetchRows)
+		f.require(reader.pipeline.runStatements())
+		if searchCount := countSearches() - earlierCount; searchCount != testCase.expectedCount {
+			t.Errorf("%s: %d searches, expected %d", name, searchCount, testCase.expectedCount)
+		}
+	}
+}
