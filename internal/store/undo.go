@@ -49,6 +49,7 @@ func (s *session) CommitInserts(ctx context.Context, inserts []commit.EarlyInser
 	if err := checkModifiers(operations); err != nil {
 		return err
 	}
+	defer s.store.prefetcher.startJob(s.ID(), operations)()
 	s.beginRowWork()
 	var unverified []*unverifiedRows
 	for index := range operations {
