@@ -33,7 +33,7 @@ const (
 	tablesPerReader = 50
 	// stepWorkDivisor is how many times faster than a table's copy an index build or a vacuum is
 	// assumed to be, for the estimate of the remaining time.
-	stepWorkDivisor = 2
+	stepWorkDivisor = 4
 )
 
 // loader copies tables from a snapshot into empty tables of the store. Copy workers take block
@@ -384,6 +384,9 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 	group, workerCtx := errgroup.WithContext(ctx)
 	for range min(len(queue.tasks), l.countCopyWorkers(), int(totalBytes*workersPerRange/l.config.RangeBytes)+1) {
 		group.Go(func() error { return l.runCopyWorker(workerCtx, &queue, copied) })
+	}
+	if l.isLive && len(queue.tasks) > len(loads) {
+		defer l.startEarlyFreeze(ctx, loads)()
 	}
 	err := group.Wait()
 	for _, load := range loads {

@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// checkFreeSpace fails if the rows that a seed has yet to copy cannot fit, even without indexes. Its error wraps syscall.ENOSPC.
+// checkFreeSpace fails if the rows that a seed has yet to copy cannot fit, even without their secondary indexes. Its error wraps syscall.ENOSPC.
 func (l *loader) checkFreeSpace(loads []*tableLoad) error {
 	if l.config.MeasureFreeSpace == nil {
 		return nil
@@ -19,7 +19,7 @@ func (l *loader) checkFreeSpace(loads []*tableLoad) error {
 		}
 	}
 	if freeBytes := l.config.MeasureFreeSpace(); requiredBytes > freeBytes {
-		return fmt.Errorf("the statistics of the %s show that the remaining rows need at least %s without their indexes, but the store's file system has %s free; "+
+		return fmt.Errorf("the statistics of the %s show that the remaining rows need at least %s without their secondary indexes, but the store's file system has %s free; "+
 			"add space, use --exclude-table, or run ANALYZE if the statistics are outdated: %w",
 			l.source.name, humanize.IBytes(uint64(requiredBytes)), humanize.IBytes(uint64(freeBytes)), syscall.ENOSPC)
 	}

@@ -21,3 +21,16 @@ func TestSeedThatCannotFitFailsBeforeItsFirstRow(t *testing.T) {
 	pgtest.Exec(t, f.conn, "ANALYZE large")
 	f.runSeed(t)
 }
+
+func TestOutOfLineValuesCountForTheRequiredSpace(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE documents (id int PRIMARY KEY, content text); ALTER TABLE documents ALTER content SET STORAGE EXTERNAL;
+		INSERT INTO documents SELECT i, repeat('x', 100000) FROM generate_series(1, 200) i`, nil)
+	pgtest.WaitUntil(t, "the statistics have the chunks", func() bool {
+		return pgtest.QueryValue[bool](t, f.conn, "SELECT pg_stat_get_live_tuples(reltoastrelid) > 0 FROM pg_class WHERE oid = 'documents'::regclass")
+	})
+	f.config.MeasureFreeSpace = func() int64 { return 8 << 20 }
+	if _, err := Run(t.Context(), f.config); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Run returned %v, expected ENOSPC", err)
+	}
+}

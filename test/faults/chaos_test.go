@@ -54,6 +54,12 @@ func TestPromisesHoldWhenMemoryIsLost(t *testing.T) {
 	runChaos(t, chaos.Options{Seed: 3, FaultCount: 6, StoreMedium: storefiles.Memory, Kinds: []string{"replica-lost-memory", "store-kill", "crash-*-image*", "crash-after-restore"}})
 }
 
+func TestPromisesHoldWhenResumableWorkIsInterrupted(t *testing.T) {
+	allowParallelRun(t)
+	runChaos(t, chaos.Options{Source: "auto", Seed: 8, FaultCount: 3, ReplicaCount: 3, RecoveryTimeout: clustertest.Timeout,
+		Kinds: []string{"crash-after-copy-record", "crash-mid-clone", "crash-after-manifest"}})
+}
+
 func TestPromisesHoldAcrossPromotions(t *testing.T) {
 	allowParallelRun(t)
 	runChaos(t, chaos.Options{Source: "auto", Seed: 4, FaultCount: 3, HasStandby: true, FollowingRelayCount: 1, Kinds: []string{"primary-*over"}})
@@ -90,7 +96,7 @@ func runChaos(t *testing.T, options chaos.Options) {
 		t.Fatal(err)
 	}
 	options.OutputDirectory, options.Executable, options.Logger = directory, clustertest.BuildExecutable(t), slog.New(slog.NewTextHandler(t.Output(), nil))
-	options.Load, options.RelayCount, options.ReplicaCount, options.MaxFaultDuration, options.WarmUp = 0.2, 2, 2, 3*time.Second, 2*time.Second
+	options.Load, options.RelayCount, options.ReplicaCount, options.MaxFaultDuration, options.WarmUp = 0.2, 2, max(options.ReplicaCount, 2), 3*time.Second, 2*time.Second
 	options.JobRowCount, options.JobPause, options.ExcusesStoreCrashes = 10_000, 3*time.Second, true
 	ignoresDelays := options.RecoveryTimeout != 0
 	// The checker bounds each recovery, so the run's own timeout only has to outlast the host stalls.

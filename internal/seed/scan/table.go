@@ -27,7 +27,7 @@ type Statistics struct {
 	InsertedRows, UpdatedRows, LiveRows int64
 	// HeapBytes excludes TOAST; TotalBytes includes it. Neither includes indexes.
 	HeapBytes, TotalBytes int64
-	// LiveBytes is a low estimate of the size of the rows without dead space, from the planner's statistics. It excludes TOAST.
+	// LiveBytes is a low estimate of the size of the rows, their TOAST values and the primary key without dead space, from the statistics.
 	LiveBytes int64
 }
 
@@ -139,11 +139,14 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
-// liveBytesSQL counts 28 bytes for the header and the line pointer of each row.
+// liveBytesSQL takes the sizes of the heap and of the TOAST table as $4 and $5. It counts 28 bytes for the header and the line pointer
+// of each row, 20 for its entry in the primary key, and half of the greatest size for each chunk of a TOAST value.
 const liveBytesSQL = `
-SELECT least($4::int8, greatest(0, least(reltuples, nullif(pg_stat_get_live_tuples(oid), 0))) * (28 + coalesce((
-    SELECT sum(avg_width * (1 - null_frac)) FROM pg_stats WHERE schemaname = $2::text::name AND tablename = $3::text::name AND NOT inherited), 0)))::int8
-FROM pg_class WHERE oid = $1`
+SELECT (least($4::int8, row_count * (28 + coalesce((
+        SELECT sum(avg_width * (1 - null_frac)) FROM pg_stats WHERE schemaname = $2::text::name AND tablename = $3::text::name AND NOT inherited), 0)))
+    + least(row_count, $4::int8 / 28) * 20 * (SELECT count(*) FROM pg_index WHERE indrelid = c.oid AND indisprimary)
+    + least($5::int8, 1000 * pg_stat_get_live_tuples(reltoastrelid)))::int8
+FROM pg_class c, LATERAL (SELECT greatest(0, least(reltuples, nullif(pg_stat_get_live_tuples(oid), 0)))) live(row_count) WHERE oid = $1`
 
 // Describe looks a table up by name in the snapshot and divides it into ranges of rangeBytes. It returns an
 // error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
@@ -167,10 +170,10 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 			return err
 		}
 		if err := r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
-			described.SourceOID, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes); err != nil || statistics.HeapBytes <= rangeBytes {
+			described.SourceOID, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes); err != nil || statistics.TotalBytes <= rangeBytes {
 			return err
 		}
-		return r.conn.QueryRow(ctx, liveBytesSQL, described.SourceOID, table.Schema, table.Name, statistics.HeapBytes).Scan(&statistics.LiveBytes)
+		return r.conn.QueryRow(ctx, liveBytesSQL, described.SourceOID, table.Schema, table.Name, statistics.HeapBytes, statistics.TotalBytes-statistics.HeapBytes).Scan(&statistics.LiveBytes)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
