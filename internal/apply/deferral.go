@@ -37,6 +37,8 @@ type DeferralStore interface {
 	EstimateSchemaWork(payload []byte) time.Duration
 	// UnfoldLoads returns a transaction's changes in a form that a serialWriter can apply, if there is one.
 	UnfoldLoads(changes []byte) (unfolded []byte, isPossible bool)
+	// ListBlockers returns sessions that hold a lock which payloads, or a truncation of tables, will need. reader has no transaction.
+	ListBlockers(ctx context.Context, reader Session, payloads [][]byte, tables []change.TableID) ([]SessionID, error)
 	NewScope() DeferralScope
 	// ConnectDeferred is Connect for a session whose schema changes neither suspend nor resume snapshots.
 	ConnectDeferred(ctx context.Context) (Session, error)
@@ -100,9 +102,11 @@ type commitOutline struct {
 	tables    []change.TableID
 	rowCounts map[change.TableID]int
 	work      time.Duration
+	// isBlocked is the result of hasSparedBlocker.
+	isBlocked bool
 }
 
-func (e *Engine) outlineCommit(changes []byte) (outline commitOutline, _ error) {
+func (e *Engine) outlineCommit(ctx context.Context, changes []byte) (outline commitOutline, _ error) {
 	outline.rowCounts = map[change.TableID]int{}
 	err := change.VisitChanges(changes, func(next *change.Change) error {
 		switch next.Op {
@@ -123,6 +127,9 @@ func (e *Engine) outlineCommit(changes []byte) (outline commitOutline, _ error) 
 		}
 		return nil
 	})
+	if err == nil {
+		outline.isBlocked, err = e.hasSparedBlocker(ctx, outline)
+	}
 	return outline, err
 }
 
@@ -150,7 +157,7 @@ func (e *Engine) mayDefer(position change.Position) bool {
 // needsDeferral reports whether a transaction that changes the catalog would keep the leader for too long, alone or as part of a series.
 func (e *Engine) needsDeferral(outline commitOutline) bool {
 	isInSeries := e.round.catalogCommitCount >= minSeriesCommits && e.round.schemaWork > e.config.MaxSchemaWork
-	return e.deferral != nil || outline.work > e.config.MaxSchemaWork || isInSeries
+	return e.deferral != nil || outline.work > e.config.MaxSchemaWork || isInSeries || outline.isBlocked
 }
 
 // planDeferral returns nil unless the transaction needs to be deferred, and can be. accept begins or extends the deferral.
@@ -172,7 +179,7 @@ func (e *Engine) planDeferral(ctx context.Context, outline commitOutline) (_ *ch
 		return err
 	})
 	if errors.Is(err, change.ErrNotDeferrable) {
-		if e.deferral != nil || outline.work > e.config.MaxSchemaWork {
+		if e.deferral != nil || outline.work > e.config.MaxSchemaWork || outline.isBlocked {
 			e.config.Logger.Info("all tables wait for a schema change", "reason", err)
 		}
 		return nil, nil, nil
@@ -256,7 +263,7 @@ func (e *Engine) deferCatalogCommit(ctx context.Context, next *queuedCommit) (is
 			return false, false, err
 		}
 	}
-	outline, err := e.outlineCommit(changes)
+	outline, err := e.outlineCommit(ctx, changes)
 	if err != nil || !e.needsDeferral(outline) {
 		return false, false, err
 	}
@@ -336,7 +343,7 @@ func (e *Engine) deferPending(ctx context.Context, position change.Position, pen
 			return false, err
 		}
 	}
-	outline, err := e.outlineCommit(changes)
+	outline, err := e.outlineCommit(ctx, changes)
 	if err != nil {
 		return false, err
 	}

@@ -52,6 +52,8 @@ type deferredQueue struct {
 	task      watchdog.TaskID
 	// stepCount increases at the start and at the end of each step, so it is odd during one.
 	stepCount uint64
+	// sparedPeriods counts the periods in which spareReaders has made it wait.
+	sparedPeriods uint64
 }
 
 func (q *deferredQueue) addCommits(added []deferredCommit) {
@@ -242,6 +244,9 @@ func (e *Engine) resolveDeferredLockWaits(ctx context.Context, observed *deferre
 	foreign, isDeadlocked := e.yieldToDeferredQueue(session.ID(), sequence, epoch, lockWaits)
 	if isDeadlocked {
 		return fmt.Errorf("the deferred changes are deadlocked with the leader, so recovery has to apply them: %v", lockWaits)
+	}
+	if e.spareReaders(q, foreign) {
+		return nil
 	}
 	return e.endForeignBlockers(ctx, foreign, &observed.blockPeriods)
 }

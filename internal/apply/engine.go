@@ -87,8 +87,12 @@ type Config struct {
 	ReplayEnd change.Position
 	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
 	InterruptReader func(SessionID) bool
-	Counters        *Counters
-	Logger          *slog.Logger
+	// GraceTime is how long readers may block committed work, up to change.DefaultGraceTime, which is also its default.
+	// ListLongGraceTimes, if set, returns the readers that may do so for longer. Only the deferred queue waits for those.
+	GraceTime          time.Duration
+	ListLongGraceTimes func() map[SessionID]time.Duration
+	Counters           *Counters
+	Logger             *slog.Logger
 }
 
 // CountMaxSessions returns a bound of the sessions of an Engine with these fields of Config, on any machine.

@@ -14,7 +14,7 @@ const (
 	monitorPeriod = 10 * time.Millisecond
 	// While it has nothing to do, the monitor runs once per notify.Tick instead, which counts as quietPeriods.
 	quietPeriods = int((notify.Tick + monitorPeriod - 1) / monitorPeriod)
-	// foreignBlockPeriods is how long a session of a reader or of maintenance may block committed work.
+	// foreignBlockPeriods is how long a session of maintenance may block committed work.
 	foreignBlockPeriods = 10
 )
 
@@ -66,7 +66,7 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		isQuiet = waitPeriods == 0 && len(e.streams) == 0 && len(e.tasks) == 0 && e.deferredQueue == nil
 		e.terminatedBlocker = blockPeriods.terminated
 		// Without workers only a foreign session can block the leader, which is rare.
-		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= foreignBlockPeriods), e.shared.GetEpoch()
+		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= e.getGracePeriods()), e.shared.GetEpoch()
 		e.tickStreams()
 		e.mutex.Unlock()
 		if mustPoll {
@@ -155,7 +155,7 @@ func (e *Engine) endForeignBlockers(ctx context.Context, holders []SessionID, bl
 	blockPeriods.total++
 	for _, holder := range holders {
 		// Readers share one grace time, however many tables the commit locks.
-		if interrupt := e.config.InterruptReader; interrupt != nil && blockPeriods.total >= foreignBlockPeriods && interrupt(holder) {
+		if interrupt := e.config.InterruptReader; interrupt != nil && blockPeriods.total >= e.getGracePeriods() && interrupt(holder) {
 			continue
 		}
 		if blockPeriods.bySession[holder]++; blockPeriods.bySession[holder] < foreignBlockPeriods {
@@ -168,7 +168,7 @@ func (e *Engine) endForeignBlockers(ctx context.Context, holders []SessionID, bl
 			return err
 		}
 	}
-	if blockPeriods.total < foreignBlockPeriods {
+	if blockPeriods.total < e.getGracePeriods() {
 		return nil
 	}
 	return e.interruptUpcomingBlockers(ctx)

@@ -68,7 +68,7 @@ func (e watchdogSubject) ObserveWaits() (observation watchdog.Observation) {
 	}
 	if q := e.deferredQueue; q != nil && q.stepCount%2 == 1 {
 		observation.RequiredSessions = e.appendDeferredSession(observation.RequiredSessions)
-		observation.Waits = append(observation.Waits, watchdog.Wait{Task: q.task, Description: "apply deferred changes", Progress: q.stepCount,
+		observation.Waits = append(observation.Waits, watchdog.Wait{Task: q.task, Description: "apply deferred changes", Progress: q.stepCount + q.sparedPeriods,
 			Sessions: e.appendDeferredSession(nil), TerminatedBlocker: e.terminatedDeferredBlocker})
 	}
 	for _, session := range e.workerSessions {

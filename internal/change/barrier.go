@@ -3,7 +3,11 @@ package change
 import (
 	"context"
 	"fmt"
+	"time"
 )
+
+// DefaultGraceTime is how long a schema change waits for the readers that block it. It is also the longest such wait that delays all tables.
+const DefaultGraceTime = 200 * time.Millisecond
 
 // BarrierScope selects the readers of older snapshots that must not see a schema change or a truncation.
 // The zero value is for a change of tables, whose locks and guards keep those readers out.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
 	"slipstream/internal/seed"
@@ -41,6 +42,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions (default 256)")
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")
 	flags.DurationVar(&config.MaxSchemaWork, "max-schema-work", apply.DefaultMaxSchemaWork, "expected duration of schema changes above which only their own tables wait for them")
+	flags.DurationVar(&config.ReaderGraceTime, "reader-grace-time", change.DefaultGraceTime, "time for which a schema change waits for the readers of its tables before it ends them; new readers of those tables wait meanwhile")
 	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
 	flags.Var((*countValue)(&config.ParallelBatchRows), "parallel-batch-rows", "row changes from which a batch of small transactions is divided among several connections; fewer trade CPU time for lag")
 	flags.DurationVar(&config.SegmentInterval, "segment-interval", apply.DefaultSegmentInterval, "time of applying an open transaction (a sixth from 12 million row changes on) after which its work is saved against a crash, at the cost of a delay if it then writes a saved row again; 0 turns that off")
@@ -67,6 +69,9 @@ func newReplicaCommand() *cobra.Command {
 		}
 		if config.CopySnapshotAge <= 0 {
 			return newUsageError("--copy-snapshot-age is %s, but must be positive", config.CopySnapshotAge)
+		}
+		if config.ReaderGraceTime <= 0 {
+			return newUsageError("--reader-grace-time is %s, but must be positive", config.ReaderGraceTime)
 		}
 		if config.MaxSnapshotAge < 0 || config.DrainDelay < 0 {
 			return newUsageError("--max-snapshot-age is %s and --drain-delay is %s, but neither may be negative", config.MaxSnapshotAge, config.DrainDelay)

@@ -31,7 +31,8 @@ const verifySQL = "SELECT * FROM slipstream.describe_transaction($1)"
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
 type block struct {
 	session *session
-	// lease and startedAt are set before the block is stored in session.block.
+	// lease, startedAt and isStarved are set before the block is stored in session.block.
+	isStarved    bool
 	lease        *snapshot.Lease
 	startedAt    time.Time
 	interruption atomic.Pointer[interruption]
@@ -271,7 +272,7 @@ func (s *session) acquireBlock(requirement snapshot.FreshnessRequirement) *block
 	if s.hasError {
 		return nil
 	}
-	next := &block{session: s}
+	next := &block{session: s, isStarved: s.transaction.conflicts.isStarved()}
 	if next.lease = s.server.config.Publisher.TryAcquire(requirement, next); next.lease == nil {
 		if s.releaseLocks(); s.hasError {
 			return nil

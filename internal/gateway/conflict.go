@@ -4,8 +4,16 @@ import (
 	"context"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/snapshot"
+)
+
+// A query is starved once minStarvedInterruptions schema changes have ended it, over at least starvedGraceTime.
+// The next one waits that long for it, so that a series of them does not repeat it for ever.
+const (
+	minStarvedInterruptions = 3
+	starvedGraceTime        = 3 * time.Second
 )
 
 // conflictHistory holds the conflicts of a transaction's first query. Each wait for one cause is limited. Their number and
@@ -17,7 +25,8 @@ type conflictHistory struct {
 	latestCause   conflictCause
 	latestCauseAt time.Time
 	// latestSnapshotID is that of the latest failed attempt.
-	latestSnapshotID string
+	latestSnapshotID  string
+	interruptionCount int
 }
 
 // conflictCause identifies what a query waits for.
@@ -62,6 +71,9 @@ func (s *session) resolveConflict() bool {
 	isNewChange := cause == conflictCause{kind: conflictSchemaChange} && outdated.SnapshotID() != history.latestSnapshotID &&
 		(outdated.IsOutdated() || current.getInterruption() != nil)
 	history.latestSnapshotID = outdated.SnapshotID()
+	if isNewChange && current.getInterruption() != nil {
+		history.interruptionCount++
+	}
 	remaining := timeout - history.addConflict(cause, isNewChange)
 	waitForSnapshot := func(ctx context.Context) error { // After a timeout the last attempt gives the error.
 		if cause.deferralID != 0 {
@@ -80,5 +92,25 @@ func (s *session) resolveConflict() bool {
 
 // getSchemaChangeTimeout returns how long a statement waits for one schema change.
 func (s *session) getSchemaChangeTimeout() time.Duration {
-	return max(s.getRequirement(snapshot.AnyStaleness).WaitTimeout, snapshot.MinBarrierWait)
+	addedGraceTime := max(0, s.server.config.Publisher.GetGraceTime()-change.DefaultGraceTime)
+	return max(s.getRequirement(snapshot.AnyStaleness).WaitTimeout, snapshot.MinBarrierWait+addedGraceTime)
+}
+
+func (h *conflictHistory) isStarved() bool {
+	return h.interruptionCount >= minStarvedInterruptions && time.Since(h.firstAt) >= starvedGraceTime
+}
+
+// ListLongGraceTimes returns, by the backend's process ID, the grace time of each transaction for which that exceeds change.DefaultGraceTime.
+func (s *Server) ListLongGraceTimes() map[uint32]time.Duration {
+	graceTimes := map[uint32]time.Duration{}
+	for _, open := range s.listSessions() {
+		current, graceTime := open.block.Load(), s.config.Publisher.GetGraceTime()
+		if current.getLease() != nil && current.isStarved {
+			graceTime = max(graceTime, starvedGraceTime)
+		}
+		if current.getLease() != nil && graceTime > change.DefaultGraceTime {
+			graceTimes[open.backend.processID] = graceTime
+		}
+	}
+	return graceTimes
 }

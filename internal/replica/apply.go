@@ -136,6 +136,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 		Store: applyStore, Log: engineLog, Publisher: enginePublisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.AcceptBacklog, ReplayEnd: replayEnd,
 		ParallelBatchChanges: s.config.ParallelBatchRows, Deferral: s.publisher, MaxSchemaWork: s.config.MaxSchemaWork,
+		GraceTime: s.config.ReaderGraceTime, ListLongGraceTimes: s.listLongGraceTimes,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows), SegmentInterval: s.config.SegmentInterval, SaveManifest: s.saveManifest,
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/apply"
 	"slipstream/internal/notify"
 	"slipstream/internal/store"
 )
@@ -52,4 +53,12 @@ func (n *node) endCopyBlockers(ctx context.Context, conn *pgx.Conn) error {
 		previous = blockers
 		return err
 	})
+}
+
+func (n *node) listLongGraceTimes() map[apply.SessionID]time.Duration {
+	graceTimes := map[apply.SessionID]time.Duration{}
+	for processID, graceTime := range n.gateway.ListLongGraceTimes() {
+		graceTimes[apply.SessionID(processID)] = graceTime
+	}
+	return graceTimes
 }

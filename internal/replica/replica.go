@@ -76,6 +76,8 @@ type Config struct {
 	CopyRangeBytes  int64
 	// MaxSchemaWork is that of apply.Config.
 	MaxSchemaWork time.Duration
+	// ReaderGraceTime is how long a schema change waits for the readers that block it.
+	ReaderGraceTime time.Duration
 	// SegmentInterval is that of apply.Config.
 	SegmentInterval time.Duration
 	// StoreSettings are PostgreSQL parameters of the store.
@@ -193,6 +195,7 @@ func Run(ctx context.Context, config Config) error {
 	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
+		GraceTime: config.ReaderGraceTime,
 	})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 

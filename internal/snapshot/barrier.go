@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// barrierGraceTime is how long a global barrier lets older readers finish by themselves.
-	barrierGraceTime = 200 * time.Millisecond
 	// MinBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
 	MinBarrierWait = 5 * time.Second
 )
@@ -37,7 +35,7 @@ func (p *Publisher) BeginBarrier(ctx context.Context, scope change.BarrierScope)
 	if released == nil {
 		return nil
 	}
-	graceTimer := time.NewTimer(barrierGraceTime)
+	graceTimer := time.NewTimer(min(p.GetGraceTime(), change.DefaultGraceTime))
 	defer graceTimer.Stop()
 	for {
 		select {
@@ -51,6 +49,11 @@ func (p *Publisher) BeginBarrier(ctx context.Context, scope change.BarrierScope)
 			return fmt.Errorf("wait for readers of older snapshots: %w", ctx.Err())
 		}
 	}
+}
+
+// GetGraceTime returns how long a schema change waits for the readers that block it.
+func (p *Publisher) GetGraceTime() time.Duration {
+	return cmp.Or(p.config.GraceTime, change.DefaultGraceTime)
 }
 
 // recordBarrier returns the channel that the barrier has to wait for, or nil.

@@ -47,7 +47,9 @@ type Config struct {
 	RequestHeartbeat func(token uint64, isUrgent bool)
 	// AreRolesPolled is optional, and reports whether role changes can arrive after their commit, up to the next heartbeat.
 	AreRolesPolled func() bool
-	Logger         *slog.Logger
+	// GraceTime defaults to change.DefaultGraceTime.
+	GraceTime time.Duration
+	Logger    *slog.Logger
 }
 
 // Status describes the newest published snapshot.

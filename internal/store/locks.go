@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/change"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 )
@@ -54,11 +55,21 @@ func (s *Store) TakeUpcomingBlockers(ctx context.Context) ([]apply.SessionID, er
 	if payloads == nil {
 		return nil, nil
 	}
-	relationOIDs, err := schema.ListLockedRelations(ctx, s.control, *payloads)
-	if len(relationOIDs) == 0 {
+	return listBlockers(ctx, s.control, *payloads, nil)
+}
+
+// ListBlockers implements apply.DeferralStore.
+func (s *Store) ListBlockers(ctx context.Context, reader apply.Session, payloads [][]byte, tables []change.TableID) ([]apply.SessionID, error) {
+	return listBlockers(ctx, reader.(*session).conn, payloads, tables)
+}
+
+func listBlockers(ctx context.Context, conn *pgx.Conn, payloads [][]byte, truncated []change.TableID) ([]apply.SessionID, error) {
+	relationOIDs, err := schema.ListLockedRelations(ctx, conn, payloads)
+	if len(relationOIDs)+len(truncated) == 0 || err != nil {
 		return nil, err
 	}
-	rows, _ := s.control.Query(ctx, "SELECT DISTINCT pid FROM pg_locks WHERE relation = ANY ($1) AND granted AND pid IS NOT NULL", relationOIDs) // CollectRows returns the error.
+	rows, _ := conn.Query(ctx, `SELECT DISTINCT pid FROM pg_locks WHERE granted AND pid IS NOT NULL AND relation IN (
+		SELECT unnest($1::oid[]) UNION ALL SELECT store_oid FROM slipstream.table_state WHERE id = ANY ($2))`, relationOIDs, truncated) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowTo[apply.SessionID])
 }
 
