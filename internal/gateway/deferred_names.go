@@ -45,7 +45,9 @@ func (s *session) canUseDeferredNames(names *snapshot.DeferredNames, words []sta
 	if effects&computesSQL != 0 {
 		return true
 	}
-	words = slices.Clip(words)
+	if words = slices.Clip(words); slices.Contains(words, statement.TypeLookupToken) {
+		words = slices.DeleteFunc(slices.Clone(words), func(word statement.TokenHash) bool { return word == statement.TypeCatalogWord })
+	}
 	for _, word := range graph.checkedDomainWords { // A statement needs no word to use a domain inside another type.
 		if !index.all[word] { // Otherwise those types are deferred too.
 			words = append(words, word)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,7 @@ import (
 //  2. With a table, it has the whole inheritance tree. Writing a partition can lock its ancestors, and reading a parent reads its children.
 //  3. Besides relations, it has only functions, dropped schemas, and the schemas, enums and domains that the queued changes create.
 //     No row or state of a table outside the scope depends on those. A change of any other object is not deferrable.
-//  4. Its names include each name that one of its objects has had, those of all dependent definitions, and those of the catalogs.
+//  4. Its names include each name that one of its objects has had, those of all dependent definitions, and those of the catalogs that they can change.
 //  5. A queued audit finds no difference outside the scope, except one that only the catalogs show. So snapshots can resume before it is applied.
 type DeferralScope struct {
 	options Options
@@ -36,6 +37,8 @@ type DeferralScope struct {
 	uncapturedXIDs map[capture.Scope]uint32
 	// hasSchema is set if objects has one.
 	hasSchema bool
+	// typedObjects are those whose rows of pg_type change.
+	typedObjects map[description.ObjectKey]bool
 }
 
 type scopedName struct {
@@ -48,7 +51,8 @@ type schemaAndName struct{ Schema, Name string }
 
 // NewDeferralScope returns an empty scope. Its extensions suspend and resume options.Snapshots in place of the deferred changes.
 func NewDeferralScope(options Options) *DeferralScope {
-	return &DeferralScope{options: options, objects: map[description.ObjectKey]scopedName{}, names: map[schemaAndName]bool{}, explicitSchemas: map[string]string{}}
+	return &DeferralScope{options: options, objects: map[description.ObjectKey]scopedName{}, names: map[schemaAndName]bool{}, explicitSchemas: map[string]string{},
+		typedObjects: map[description.ObjectKey]bool{}}
 }
 
 func newNotDeferrableError(key description.ObjectKey, reason string) error {
@@ -71,6 +75,7 @@ type scopePlanner struct {
 	droppedIndexNames []string
 	captureEvents     []captureEvent
 	addsSchema        bool
+	typedObjects      map[description.ObjectKey]bool
 	// loadedTables and droppedTables are those of change.ScopeExtension.
 	loadedTables, droppedTables []change.TableID
 	// typeCreations has the payload that creates each new type.
@@ -81,7 +86,7 @@ type scopePlanner struct {
 // The error can wrap change.ErrNotDeferrable. store is outside a transaction.
 func (s *DeferralScope) PlanExtension(ctx context.Context, store *pgx.Conn, encoded [][]byte, tables []change.TableID) (*change.ScopeExtension, error) {
 	p := &scopePlanner{scope: s, conn: store, stored: newCatalog(store), objects: map[description.ObjectKey]scopedName{}, typeCreations: map[uint32]*description.Payload{}}
-	p.stored.isReadOnly = true
+	p.stored.isReadOnly, p.typedObjects = true, map[description.ObjectKey]bool{}
 	for _, id := range tables {
 		p.addRelation(uint32(id))
 	}
@@ -123,7 +128,7 @@ func (p *scopePlanner) addPayloads(ctx context.Context, encoded [][]byte) error 
 func (p *scopePlanner) addEntries(ctx context.Context, entries []description.Entry) error {
 	var keys []description.ObjectKey
 	for index := range entries {
-		if e := &entries[index]; e.Mode != description.ModeEvent && len(listOwningRelations(e.Key(), e.Parent)) == 0 {
+		if e := &entries[index]; e.Mode != description.ModeEvent && (e.Class == description.ClassRelation || len(listOwningRelations(e.Key(), e.Parent)) == 0) {
 			keys = append(keys, e.Key())
 		}
 	}
@@ -225,7 +230,7 @@ func (p *scopePlanner) addEntry(ctx context.Context, e *description.Entry) error
 		if e.Mode == description.ModeDrop {
 			p.droppedTables = append(p.droppedTables, change.TableID(e.OID))
 		}
-		return p.addName(ctx, e.Key(), e.Definition)
+		return cmp.Or(p.addName(ctx, e.Key(), e.Definition), p.addTypeChange(ctx, e.Key(), e.Definition, e.Mode == description.ModeDrop))
 	case description.ClassColumn:
 		var columnType description.Reference
 		if encoded := e.Definition["type"]; encoded != nil && (description.DecodeJSON(encoded, &columnType) != nil || columnType.Class == description.ClassRelation) {
@@ -268,10 +273,10 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 	case description.ClassType:
 		kind := string(e.Definition["kind"])
 		if isNew && !isInScope && (kind == `"e"` || kind == `"d"`) {
-			p.typeCreations[e.OID] = e.Origin
-			return p.addName(ctx, e.Key(), e.Definition)
-		} else if isInScope {
-			return p.addName(ctx, e.Key(), e.Definition)
+			p.typeCreations[e.OID], isInScope = e.Origin, true
+		}
+		if isInScope {
+			return cmp.Or(p.addName(ctx, e.Key(), e.Definition), p.addTypeChange(ctx, e.Key(), e.Definition, true))
 		}
 		isDeferrable = isUnchanged || isDrop && stored == nil // A row type or an array is not stored.
 	case description.ClassFunction:
@@ -322,7 +327,8 @@ func (p *scopePlanner) addAudit(ctx context.Context, e *description.Entry) error
 		}
 		var row auditedRow
 		if err = description.DecodeJSON(different.Definition.Encode(), &row); err == nil && different.Class == description.ClassRelation {
-			err = p.addName(ctx, different.Key(), choose(row.Compared == nil, different.Definition, row.Compared))
+			fields := choose(row.Compared == nil, different.Definition, row.Compared)
+			err = cmp.Or(p.addName(ctx, different.Key(), fields), p.addTypeChange(ctx, different.Key(), fields, true))
 		}
 		if err == nil {
 			err = p.addEntries(ctx, row.Creation)
@@ -431,8 +437,12 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 		}
 		p.names = append(p.names, schemaAndName{schema.name, named.name})
 	}
-	if addsFirstSchema := p.addsSchema && !p.scope.hasSchema; p.scope.uncapturedXIDs == nil || addsFirstSchema {
-		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL, addsFirstSchema)
+	if slices.ContainsFunc(p.names, func(named schemaAndName) bool { return named.Name == "pg_type" }) { // A search path can prefer it to the catalog.
+		p.names = append(p.names, schemaAndName{Name: change.AnyTypeKey})
+	}
+	addsFirstSchema, addsFirstType := p.addsSchema && !p.scope.hasSchema, len(p.typedObjects) > 0 && len(p.scope.typedObjects) == 0
+	if p.scope.uncapturedXIDs == nil || addsFirstSchema || addsFirstType {
+		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL, addsFirstSchema, addsFirstSchema || addsFirstType)
 		if p.names = append(p.names, catalogNames...); err != nil {
 			return err
 		}
@@ -453,16 +463,17 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 
 // listCatalogNamesSQL selects the built-in relations, functions and types that can show a relation's definition, the users' definitions
 // that use one of those, and what a seeding peer reads. pg_depend omits built-in objects, so it searches the stored trees.
-// $1 adds those that show only schemas, such as the keyword current_schema, which is operation 14 in a tree.
+// $1 adds those that show only schemas, such as the keyword current_schema, which is operation 14 in a tree. $2 adds those that show only types.
 const listCatalogNamesSQL = `
-WITH name_type AS MATERIALIZED (SELECT oid, typnamespace, typname FROM pg_type WHERE oid < 16384 AND typname ~ '^_?reg(class|type|proc|procedure|namespace)$'),
+WITH name_type AS MATERIALIZED (SELECT oid, typnamespace, typname FROM pg_type WHERE oid < 16384 AND typname ~ '^_?reg(class|type|proc|procedure|namespace)$'
+	AND ($2 OR typname !~ 'regtype')),
 builtin(oid, schema_oid, name) AS MATERIALIZED (
 	SELECT oid, relnamespace, relname FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v') AND relname <> ALL ('{pg_settings,pg_roles,pg_user,pg_authid,
 		pg_auth_members,pg_database,pg_stat_activity,pg_stat_database,pg_stat_replication,pg_stat_wal_receiver,pg_stat_ssl,pg_timezone_names,pg_timezone_abbrevs,
 		pg_am,pg_collation,pg_extension,pg_available_extensions,pg_language,pg_range,pg_tablespace,pg_replication_slots,pg_stat_archiver,pg_stat_bgwriter,pg_stat_database_conflicts}')
-		AND ($1 OR relname <> 'pg_namespace')
+		AND ($1 OR relname <> 'pg_namespace') AND ($2 OR relname NOT IN ('pg_type', 'pg_enum'))
 	UNION ALL SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND provolatile <> 'i'
-		AND proname <> ALL ('{pg_has_role,pg_get_userbyid,pg_typeof,nextval,currval,setval}')
+		AND proname <> ALL ('{pg_has_role,pg_get_userbyid,pg_typeof,nextval,currval,setval}') AND ($2 OR proname <> 'format_type')
 		AND ((proargtypes::oid[] || prorettype) && ARRAY(SELECT oid FROM name_type) OR 'oid'::regtype = ANY (proargtypes)
 			OR proname ~ '^(has_|pg_get_|row_security_active|pg_input_|to_regtypemod)|_to_xmlschema$' OR $1 AND proname ~ '^current_schema')
 	UNION ALL TABLE name_type),
@@ -505,6 +516,7 @@ func (p *scopePlanner) buildExtension(ctx context.Context) (*change.ScopeExtensi
 	extension.Accept = func() {
 		maps.Copy(s.objects, p.objects)
 		maps.Copy(s.names, newNames)
+		maps.Copy(s.typedObjects, p.typedObjects)
 		s.uncapturedXIDs, s.hasSchema = uncapturedXIDs, s.hasSchema || p.addsSchema
 		for _, event := range p.captureEvents {
 			event.apply(uncapturedXIDs, s.options.Snapshots)

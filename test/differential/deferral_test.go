@@ -77,9 +77,14 @@ var deferredQueries = []string{
 	"SELECT count_tenant_events('sal' || 'es')", "SELECT format_relation('drop' || 'ped')", "SELECT ('drop' || 'ped')::relation_name::text", "TABLE function_name",
 	"SELECT ('(drop' || 'ped)')::relation_pair::text", "SELECT ('{drop' || 'ped}')::_regclass::text", "TABLE public./**/user", "TABLE schema_name",
 	"SELECT strpos(schema_to_xmlschema('sales', true, true, '')::text, 'added') > 0",
+	"SELECT count(*) FROM pg_type WHERE typname ~ '^moo'", "SELECT to_regtype('cre' || 'ated')", "SELECT count(*) FROM pg_enum",
+	railsTypeLookup + "t.typtype IN ('r', 'e', 'd')", railsTypeLookup + "t.typname IN ('int4', 'event_3')", railsTypeLookup + "t.typname = '_dropped'",
 }
 
-var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()", "SELECT extname FROM pg_extension"}
+var untouchedQueries = []string{"SELECT count(*), sum(amount) FROM other", "TABLE archive.event", "SELECT pg_is_in_recovery()", "SELECT extname FROM pg_extension",
+	railsTypeLookup + "t.typname IN ('int4', 'hstore') OR t.typtype IN ('r')", railsTypeLookup + "t.typelem IN (16, 23)"}
+
+const railsTypeLookup = "SELECT t.oid, t.typname, t.typelem, t.typinput, r.rngsubtype FROM pg_type as t LEFT JOIN pg_range as r ON oid = rngtypid WHERE "
 
 // holdQueueSQL keeps the deferred queue's session in its commit while slipstream.test_hold names a table that it sees.
 const holdQueueSQL = `
@@ -143,6 +148,8 @@ func (e *episode) compareDuringDeferral() {
 	older := e.connectFreshReader("postgres")
 	// Drivers run this when they connect, and no schema has changed so far.
 	testsupport.RequireNoError(e.T, older.runQuery(e.Context(), "SELECT FROM other; SELECT current_schema(), count(*) FROM pg_namespace").err)
+	// No type has changed either.
+	testsupport.RequireNoError(e.T, older.runQuery(e.Context(), "SELECT FROM other; SELECT to_regtype('hstore'), count(format_type(oid, NULL)) FROM pg_type").err)
 	for _, migration := range deferredMigrations {
 		e.runControlStatement("BEGIN; " + migration + "; COMMIT")
 	}
@@ -180,6 +187,10 @@ func (e *episode) compareDuringDeferral() {
 		compare(query, runAsLaterQuery(query))
 	}
 	for _, query := range deferredQueries {
+		e.expectRefusal(query, runAsLaterQuery(query))
+	}
+	for _, typeName := range []string{"mood", "sales.event_3", "new_name"} {
+		query := railsTypeLookup + "t.typelem = " + pgtest.QueryValue[string](e.T, e.writer, "SELECT $1::text::regtype::oid::text", typeName)
 		e.expectRefusal(query, runAsLaterQuery(query))
 	}
 	testsupport.RequireNoError(e.T, replica.conn.Exec(e.Context(), "BEGIN; SELECT FROM other").Close())

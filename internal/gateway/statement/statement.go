@@ -166,6 +166,9 @@ func (s *Scanner) Next() Statement {
 		text := s.masked[offset:s.current.offset]
 		statement.Words = CompactWords(AppendNameTokens(AppendWords(make([]TokenHash, 0, 16), text), text))
 		statement.Words = append(statement.Words, ListPrivilegeTokens(text, statement.Words)...)
+		if statement.ReadsSystemRelation {
+			statement.Words = appendTypeLookupTokens(statement.Words, text)
+		}
 		if statement.Command == CommandPrepare {
 			statement.CodeCommands = s.dialect.FindPreparedCommands(s.input[offset:s.current.offset])
 		} else if FindPossibleCommands(statement.Words) != 0 {
