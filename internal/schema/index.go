@@ -335,7 +335,11 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 	if err != nil {
 		return err
 	}
-	r.touchTable(table.OID).isAltered = true
+	if isInterrupted, err := r.interruptCopy(ctx, table, nil); err != nil {
+		return err
+	} else if !isInterrupted {
+		r.touchTable(table.OID).isAltered = true
+	}
 	links, err := r.listChildren(ctx, table.OID, description.ClassInheritance)
 	for _, link := range links {
 		child, findError := r.findCreated(ctx, description.ClassRelation, link.OID)

@@ -144,9 +144,10 @@ type searchSchedule struct {
 	duration       time.Duration
 }
 
-// checkDue returns the present catalog version, and whether a search is due.
+// checkDue returns the present catalog version, which also changes at the end of a copy, and whether a search is due.
 func (c *searchSchedule) checkDue(ctx context.Context, s session) (version string, isDue bool, err error) {
-	version, err = pgclient.QueryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
+	version, err = pgclient.QueryValue[string](ctx, s.conn, `SELECT concat_ws(' ', version,
+		(SELECT count(*) FROM slipstream.table_state WHERE is_leaf AND state <> 'ready')) FROM slipstream.catalog_version`)
 	interval := changedSearchCostFactor * c.duration
 	if version == c.catalogVersion {
 		interval = max(idleSearchCostFactor*c.duration, searchInterval)

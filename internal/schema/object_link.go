@@ -28,7 +28,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	defaults, err := r.load(ctx, `class = 'relation' AND oid = ANY (ARRAY(SELECT oid FROM slipstream.object
 		WHERE sub = $1 AND definition ->> 'bound' = 'DEFAULT'))`, parent.OID)
 	for _, partition := range defaults {
-		err = cmp.Or(err, r.prepareChange(ctx, partition))
+		err = cmp.Or(err, r.prepareInterruptingChange(ctx, partition))
 	}
 	if err != nil {
 		return err

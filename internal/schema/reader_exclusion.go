@@ -113,7 +113,7 @@ func (r *reconciler) prepareAttachment(ctx context.Context, child *object, keeps
 		}
 	}
 	if !keepsReaders || !isEmpty {
-		return r.prepareChange(ctx, child)
+		return r.prepareInterruptingChange(ctx, child)
 	} else if r.newChildren == nil {
 		r.newChildren = map[uint32]*object{}
 	}

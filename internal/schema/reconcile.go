@@ -146,6 +146,8 @@ type tableChange struct {
 	isRefreshedConcurrently bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
+	// isInterrupted is set once it has to continue on a new snapshot (retainedcopy.go).
+	isInterrupted bool
 	// status, unless it is zero, is the result of loadStatus.
 	status tablestate.Status
 }

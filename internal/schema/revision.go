@@ -32,7 +32,7 @@ func (c *object) isCompatibleColumnChange() bool {
 // prepareColumnChanges is prepareChange for the altered columns of relation.
 func (r *reconciler) prepareColumnChanges(ctx context.Context, relation *object, columns []*object) error {
 	if slices.ContainsFunc(columns, func(c *object) bool { return c.isDropped || !c.isCompatibleColumnChange() }) {
-		return r.prepareChange(ctx, relation)
+		return r.prepareInterruptingChange(ctx, relation, columns...)
 	}
 	return r.prepareCompatibleChange(ctx, relation, slices.ContainsFunc(columns, func(c *object) bool { return c.previous == nil || c.Name != c.previous.Name }))
 }

@@ -272,6 +272,10 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 			return err
 		}
 	}
+	if status, err = r.followCopyRecord(ctx, table, &parts, old, status); err != nil {
+		return err
+	}
+	isRestarted = status.Generation != old.Generation
 	isNewChild := r.newChildren[table.OID] != nil && status.State == tablestate.Ready
 	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted && !isNewChild || r.isSeeding && status.State == tablestate.Ready {
 		return err

@@ -30,5 +30,6 @@
 //     table ready if none has affected it, and else requests a table copy. So the seed need not detect those changes itself.
 //  9. Result.DescriptionEnd follows the last such position, so nothing is published before the last join.
 //
-// A table copy begins after apply has passed its snapshot: see package replica/tablesync.
+// A table copy begins after apply has passed its snapshot: see package replica/tablesync. Its record also outlasts most schema
+// changes (schema/retainedcopy.go), and the catch-up, which writes only keys that the log has after Position.
 package seed

@@ -9,7 +9,6 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
-	"slipstream/internal/testsupport"
 )
 
 // callbackWriter discards its data.
@@ -53,5 +52,7 @@ func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 		t.Errorf("the read between two exchanges has the error %v; expected ErrTableChanged", err)
 	}
 	pgtest.Exec(t, f.conn, "ALTER TABLE a.item DROP note")
-	testsupport.ExpectKnownIssue(t, "Frequent DDL keeps a table's copy from finishing", "altered or dropped during the scan", readTable(io.Discard))
+	if err := readTable(io.Discard); !errors.Is(err, scan.ErrTableChanged) {
+		t.Errorf("the read after a dropped column has the error %v; expected ErrTableChanged", err)
+	}
 }

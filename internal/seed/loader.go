@@ -158,6 +158,9 @@ func (l *loader) load(ctx context.Context, tables []tablestate.Table) (result lo
 	})
 	group.Go(func() error {
 		defer close(isFinished)
+		if l.config.OmitsFinishing {
+			return nil
+		}
 		return l.finishTables(groupCtx, copied)
 	})
 	if l.recorder != nil {

@@ -165,8 +165,12 @@ func (l *loader) collectChangedKeys(ctx context.Context, keys *pgx.Conn, table *
 	if _, err := keys.Exec(ctx, fmt.Sprintf("CREATE TABLE pg_temp.changed_keys AS SELECT %s FROM ONLY %s WITH NO DATA", strings.Join(values, ", "), table.QualifiedName())); err != nil {
 		return nil, err
 	}
+	// A live table's record outlasts only the changes that keep the indexes of the key's columns. Those differ by layout after a generated column.
+	acceptsAnyLayout := l.isLive && (projection == nil || !slices.ContainsFunc(table.repairKey, func(column keyColumn) bool {
+		return slices.Contains(projection.IsGenerated[:column.Index+1], true)
+	}))
 	input, output := io.Pipe()
-	encoder := &keyEncoder{table: table, projection: projection, output: bufio.NewWriterSize(output, pipeBlockBytes)}
+	encoder := &keyEncoder{table: table, projection: projection, acceptsAnyLayout: acceptsAnyLayout, output: bufio.NewWriterSize(output, pipeBlockBytes)}
 	logCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	logResult := make(chan error, 1)
@@ -192,12 +196,13 @@ func (l *loader) collectChangedKeys(ctx context.Context, keys *pgx.Conn, table *
 
 // keyEncoder writes the keys of a table's row changes as the rows of a binary COPY.
 type keyEncoder struct {
-	table       *tableLoad
-	projection  *change.Projection
-	output      *bufio.Writer
-	changeCount int64
-	maxKeyBytes int
-	row         []byte
+	table            *tableLoad
+	projection       *change.Projection
+	acceptsAnyLayout bool
+	output           *bufio.Writer
+	changeCount      int64
+	maxKeyBytes      int
+	row              []byte
 	// oldValues and newValues are those of the present change.
 	oldValues, newValues []change.Value
 }
@@ -209,7 +214,7 @@ func (e *keyEncoder) addChange(c *change.Change) (err error) {
 	}
 	if c = e.projection.Apply(c); e.table.repairKey == nil {
 		return fmt.Errorf("%w: it has been written, and has no key of a supported type", errUnrepairable)
-	} else if c.Layout != e.table.Layout {
+	} else if c.Layout != e.table.Layout && !e.acceptsAnyLayout {
 		return fmt.Errorf("%w: the log has a row of layout %d, expected %d", errUnrepairable, c.Layout, e.table.Layout)
 	}
 	if e.oldValues, err = c.Old.Split(e.oldValues[:0]); err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	ConnectStore func(ctx context.Context, database string) (*pgx.Conn, error)
 	// FilterByLog is required by BeginTableCopy.
 	FilterByLog scan.LogFilter
+	// OmitsFinishing makes a TableCopy leave indexes, statistics and freezing to the store's background work.
+	OmitsFinishing bool
 	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
 	LocateSnapshot scan.Locator
 	// AdmitSnapshot, if set, is called by Run before it copies a snapshot. Its error ends the seed.

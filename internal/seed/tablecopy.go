@@ -122,11 +122,18 @@ func (c *TableCopy) Run(ctx context.Context, tables []tablestate.Table) (copied 
 	incomplete := listIDs(slices.Concat(result.changed, result.paused))
 	copied = slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool { return slices.Contains(incomplete, table.ID) })
 	c.config.Progress.setPhase(phaseCatchingUp)
-	// The catch-up changes rows without their sums.
+	// The catch-up changes rows without their sums, and a wrong sum of generated values would refuse the table.
 	return copied, len(result.paused) > 0, useStore(ctx, c.config, c.database, func(store *pgx.Conn) error {
-		_, err := store.Exec(ctx, "DELETE FROM slipstream.copy_progress WHERE id = ANY ($1)", listIDs(copied))
+		_, err := store.Exec(ctx, `DELETE FROM slipstream.copy_progress p USING slipstream.table_state s WHERE p.id = ANY ($1) AND s.id = p.id
+			AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = store_oid AND attgenerated = 's')`, listIDs(copied))
 		return err
 	})
+}
+
+// DeleteRecords keeps a later copy of the tables from continuing with their present rows.
+func DeleteRecords(ctx context.Context, store *pgx.Conn, tables []tablestate.Table) error {
+	_, err := store.Exec(ctx, "DELETE FROM slipstream.copy_progress WHERE id = ANY ($1) AND stage = 'partial'", listIDs(tables))
+	return err
 }
 
 func listIDs(tables []tablestate.Table) (ids []change.TableID) {

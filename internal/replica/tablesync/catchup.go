@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync"
 	"time"
@@ -16,7 +17,9 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/relay"
+	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/seed"
 	"slipstream/internal/store"
 )
 
@@ -33,7 +36,7 @@ const (
 
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
-// catchUp follows a copy of the guarded tables at position. After a failure they are copied again, unless the store or the replica restarts.
+// catchUp follows a copy of the guarded tables at position. After a failure a new copy follows, unless the store or the replica restarts.
 func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, history change.History, position change.Position, slot int) error {
 	if _, err := guard.acceptRevisions(ctx); err != nil {
 		return err
@@ -56,7 +59,18 @@ func (s *Synchronizer) catchUp(ctx context.Context, guard *definitionValidator, 
 }
 
 // runCatchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to the main engine.
+// After a failure that can mean a wrong row, the next copy discards their rows.
 func (s *Synchronizer) runCatchUp(ctx context.Context, guard *definitionValidator, begun *store.CatchUp, transaction *backlog.Transaction, slot int) error {
+	err := s.applyUntilHandover(ctx, guard, begun, transaction, slot)
+	if _, isRejected := schema.AsRejectedRow(err); ctx.Err() != nil || !isRejected && !store.IsPermanent(err) && !needsApplyRestart(err) {
+		return err
+	} else if !needsApplyRestart(err) && errors.Is(guard.check(ctx), errCopyOutdated) {
+		return fmt.Errorf("%w: %w", errCopyOutdated, err)
+	}
+	return errors.Join(err, seed.DeleteRecords(ctx, guard.conn, guard.tables))
+}
+
+func (s *Synchronizer) applyUntilHandover(ctx context.Context, guard *definitionValidator, begun *store.CatchUp, transaction *backlog.Transaction, slot int) error {
 	crashpoint.Pass(crashpoint.BeforeCatchUp)
 	revisedTables, err := guard.acceptRevisions(ctx)
 	if err != nil {
@@ -166,6 +180,6 @@ func markReady(ctx context.Context, guard *definitionValidator, id backlog.ID) e
 				return err
 			}
 		}
-		return store.DeleteCatchUp(ctx, guard.conn, id)
+		return cmp.Or(seed.DeleteRecords(ctx, guard.conn, guard.tables), store.DeleteCatchUp(ctx, guard.conn, id))
 	})
 }

@@ -10,6 +10,8 @@
 //  4. Between two commits of the first engine, the second reaches the same position, and the
 //     tables become ready if their generation is still the same.
 //
+// After DDL the steps begin again, but step 2 usually keeps the rows that it has copied (schema/retainedcopy.go).
+//
 // A table for which a commit has postponed rows begins with step 3 (backlog.go), and so does one with a valid record after a restart.
 // No table with a valid record is copied: the record is deleted first.
 package tablesync

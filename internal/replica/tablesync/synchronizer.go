@@ -189,7 +189,7 @@ func needsApplyRestart(err error) bool {
 }
 
 func (s *Synchronizer) runCopies(ctx context.Context, slot int) error {
-	for failureCount, isIdle := 0, true; ctx.Err() == nil; {
+	for failureCount, outdatedCount, isIdle := 0, 0, true; ctx.Err() == nil; {
 		if isIdle && !s.waitForWork(ctx, slot) {
 			return ctx.Err()
 		}
@@ -204,16 +204,16 @@ func (s *Synchronizer) runCopies(ctx context.Context, slot int) error {
 		})
 		s.updateSlot(slot, func(state *slotState) { state.isBusy, state.failure = false, err })
 		if err == nil || ctx.Err() != nil {
-			failureCount = 0
+			failureCount, outdatedCount = 0, 0
 			continue
 		}
 		if needsApplyRestart(err) {
 			return err
 		}
 		s.config.Logger.Warn("a table copy will be repeated", "reason", err)
-		delay := min(minCopyRetryDelay<<min(failureCount, 10), maxCopyRetryDelay)
-		if failureCount++; errors.Is(err, errCopyOutdated) {
-			delay = min(delay, time.Second)
+		delay := min(minCopyRetryDelay<<min(failureCount-outdatedCount, 10), maxCopyRetryDelay)
+		if failureCount++; errors.Is(err, errCopyOutdated) { // Most of the time until the next schema change is left for the copy.
+			delay, outdatedCount = minCopyRetryDelay, failureCount
 		}
 		notify.Sleep(ctx, delay)
 	}
@@ -273,6 +273,8 @@ type copyAttempt struct {
 	tables []tablestate.Table
 	// isConcurrent is set if another slot has tables. The status shows the progress of that one.
 	isConcurrent, prefersPrimary bool
+	// omitsFinishing is set after repeated failures. DDL would keep ending an index build, which cannot be resumed.
+	omitsFinishing bool
 	// minOpenTime is the time for which openSourceUntilRequest ignores requests.
 	minOpenTime time.Duration
 }
@@ -298,7 +300,8 @@ func (s *Synchronizer) claimTables(ctx context.Context, conn *pgx.Conn, slot, fa
 		tables = tables[failureCount/2%len(tables):][:1]
 	}
 	// A peer that fails in mid-copy must not prevent the copy for good.
-	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(s.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1, minOpenTime: minOpenTime}
+	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(s.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1,
+		omitsFinishing: failureCount > 1, minOpenTime: minOpenTime}
 	s.updateSlot(slot, func(state *slotState) { state.isBusy, state.tables = true, tables })
 	return attempt, s.node.RefreshTableStatus(ctx, conn)
 }

@@ -110,6 +110,7 @@ func (s *Synchronizer) openSource(ctx context.Context, hold *relay.RetentionHold
 	if attempt.isConcurrent {
 		config.Progress = nil
 	}
+	config.OmitsFinishing = attempt.omitsFinishing
 	config.FilterByLog, config.VisitChanges = s.node.NewRelayConfig().ListUnchangedTables, s.node.NewRelayConfig().VisitChanges
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
 	if !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return table.Cause.NeedsPrimary() }) {
