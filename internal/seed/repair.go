@@ -263,7 +263,7 @@ func deleteRows(ctx context.Context, target copyTarget, table *tableLoad, keys s
 	if len(table.GeneratedColumns) > 0 {
 		sums.Generated, err = pgclient.QueryValue[uint64](ctx, target.conn, "SELECT "+formatHashSum(table.GeneratedColumns)+" FROM pg_temp.deleted_rows")
 	}
-	if err == nil && table.fieldSum.Load() != 0 {
+	if err == nil && table.fieldSum.Load() != 0 && len(modified) > 0 { // The sum can be that of a dropped column.
 		sums.Fields, err = target.hashFields(ctx, "pg_temp.deleted_rows", modified)
 	}
 	if sums = (checkSums{-sums.Generated, -sums.Fields}); err != nil {

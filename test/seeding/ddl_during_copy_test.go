@@ -11,7 +11,7 @@ import (
 func TestCopyKeepsItsRowsAcrossDDL(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{RefusesKeylessTables: true, ReplicaArguments: []string{"--copy-range-bytes=1600KiB"}, Fixture: `
-		CREATE TABLE item (id int NOT NULL, unused text, label varchar(10), amount int, padding text) WITH (autovacuum_enabled = off);
+		CREATE DOMAIN code AS varchar(10); CREATE TABLE item (id int NOT NULL, unused code, label varchar(10), amount int, padding text) WITH (autovacuum_enabled = off);
 		INSERT INTO item SELECT n, 'unused', n::text, nullif(n % 50, 0), repeat('p', 1000) FROM generate_series(1, 2700) n; CREATE INDEX ON item (amount);
 		CREATE TABLE parent (id int NOT NULL, label text, amount int, padding text, added int) PARTITION BY RANGE (id)`})
 	// The table has two ranges. The row 2699 of the second one needs the advisory lock 1, and an update by the catch-up the lock 2.

@@ -15,4 +15,26 @@
 
 **Cost.** Three more catalog queries for each range of 16 MiB. Autovacuum, and not the copy, analyzes a table that was renamed meanwhile.
 
-**Open.** Other changes restart the copy. So can a compatible one before the first range, during the final catch-up, in a table of one range, or once for a copy from a peer, which ends its older readers.
+**Left open by that fix.** Other changes restarted the copy. So could a compatible one before the first range, during the final catch-up, in a table of one range, or once for a copy from a peer, which ends its older readers.
+
+## Keeping the rows across the other changes
+
+The open cases shared a cause: only a *running* attempt could keep its rows, and that needs every logged row in the present layout. But a copy that resumes on a new snapshot applies no logged row.
+It deletes the keys that the log has, and reads them again. So any change that a ready table follows without a copy can be applied to a partial one, if the key stays where it is in a tuple.
+
+| Option | Verdict |
+|---|---|
+| Hold a lock on the primary after a few restarts | Rejected unbuilt: a copy must block no migration. |
+| Put the table's DDL into the deferred queue until the copy ends | Rejected unbuilt: that queue is serial, and would hold other tables for the whole copy. |
+| Convert logged rows across a dropped column | Rejected above. |
+| End the attempt, keep its rows and record, and repair | Chosen (`schema/retainedcopy.go`). The record also outlasts the final catch-up, unless the table has a stored generated column. |
+
+A table of 3M rows, with about 400 updates and one of `ADD`, `DROP` and `ALTER TYPE` a second, was ready after 6.7 s and five attempts (one run, three shared CPUs). The last attempt took 0.3 s.
+
+What failed:
+
+- An index build cannot be resumed, so DDL ended each attempt in it. From the third attempt on, the indexes are left to the background.
+- Apply ends the catch-up's session *before* it commits the DDL, so the first version saw an unexplained failure and discarded the rows. Now only an error that can mean a wrong row does.
+- Random DDL found a sum of a dropped column, for which a repair sent `COPY` without columns, forever. A stale sum is otherwise harmless: it causes a comparison of text.
+
+**Test.** `TestCopyKeepsItsRowsAcrossDDL`.
