@@ -103,6 +103,7 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.Float64Var(&o.ZipfExponent, "zipf-exponent", o.ZipfExponent, "skew of the customers that bookings update")
 	flags.BoolVar(&o.PriorRebill, "prior-rebill", o.PriorRebill, "rebill and vacuum once before the replicas attach, as on a primary with a history of rebills")
 	flags.BoolVar(&o.Dataset.UUIDKeys, "uuid-keys", o.Dataset.UUIDKeys, "use random uuid primary keys")
+	flags.BoolVar(&o.Dataset.Orders, "orders", o.Dataset.Orders, "add an order of 15 wide rows to each booking")
 	flags.IntVar(&o.Dataset.PartitionCount, "partitions", o.Dataset.PartitionCount, "hash partitions of the bookings, and of the events")
 	flags.IntVar(&o.Dataset.DocumentBytes, "document-bytes", o.Dataset.DocumentBytes, "size of an incompressible value in each row")
 	flags.Int64Var(&o.BacklogCount, "backlog", o.BacklogCount, "bookings in the backlog of the scenario drain")
