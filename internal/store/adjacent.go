@@ -18,11 +18,15 @@ const (
 var keyScanPlannerStatement = newPlannerStatement(map[string]string{"enable_hashjoin": "on", "enable_nestloop": "off"})
 
 // canScanKeys reports whether an update or a delete is cheaper with byKeyScan, which saves a fifth of the time of a mass
-// update (journal/decisions/apply/lag-floor.md): its key is an integer, and most rows' keys are close to the previous row's.
+// update (journal/decisions/apply/lag-floor.md).
 func (s *session) canScanKeys(operation *rowset.Operation) bool {
+	return s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion && s.hasAdjacentKeys(operation)
+}
+
+// hasAdjacentKeys reports whether the operation's key is an integer, and most rows' keys are close to the previous row's.
+func (s *session) hasAdjacentKeys(operation *rowset.Operation) bool {
 	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
-	if len(rows) < minKeyScanRows || len(definition.key) != 1 || s.store.config.Server.Installation().MajorVersion < minKeyScanVersion ||
-		s.store.config.AmbiguousKeys.hasTable(definition.storeOID) {
+	if len(rows) < minKeyScanRows || len(definition.key) != 1 || s.store.config.AmbiguousKeys.hasTable(definition.storeOID) {
 		return false
 	}
 	key := definition.columns[definition.key[0]]
@@ -39,9 +43,14 @@ func (s *session) canScanKeys(operation *rowset.Operation) bool {
 	return closeCount > len(rows)*3/4
 }
 
-// addKeyScanUpdate queues an update with byKeyScan. The server may plan it again at any execution.
-func (s *session) addKeyScanUpdate(operation *rowset.Operation) {
-	s.pipeline.addStatement(keyScanPlannerStatement, anyRowCount, nil)
-	s.addArrayStatement(operation, byKeyScan, nil)
-	s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
+// addAdjacentUpdate queues an update that hasAdjacentKeys. The server may plan a statement again at any execution.
+func (s *session) addAdjacentUpdate(operation *rowset.Operation) {
+	remaining := *operation
+	if remaining.Rows = s.addKeyRangeUpdates(operation); s.canScanKeys(&remaining) {
+		s.pipeline.addStatement(keyScanPlannerStatement, anyRowCount, nil)
+		s.addArrayStatement(&remaining, byKeyScan, nil)
+		s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
+	} else if len(remaining.Rows) > 0 {
+		s.addArrayStatement(&remaining, byKey, nil)
+	}
 }

@@ -68,6 +68,9 @@ func (c column) formatIndexOrder(alias string) string {
 // addKeyCondition writes an index lookup with ANY. For a plain equality the planner also considers reading the whole index, in
 // merge order. It chooses that if the statistics show almost no live row, and the cached plan then takes quadratic time.
 func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statementKey) string {
+	if variant.lookup == byKeyRange {
+		return d.addKeyRangeCondition(built)
+	}
 	isFilter := variant.lookup == byKeyScan || variant.lookup == byAddress
 	if !isFilter && (len(d.key) > 1 || variant.isKeyAmbiguous) {
 		return d.addCompositeKeyCondition(built, variant)

@@ -127,8 +127,8 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 				unverified = append(unverified, s.addComparedWrite(operation))
 			case operation.Kind == rowset.Insert:
 				s.addInsert(operation)
-			case operation.Kind == rowset.Update && s.canScanKeys(operation):
-				s.addKeyScanUpdate(operation)
+			case operation.Kind == rowset.Update && (s.canScanKeys(operation) || !operation.IsRecurring && s.hasAdjacentKeys(operation)):
+				s.addAdjacentUpdate(operation)
 			case operation.Kind == rowset.Delete && s.canScanKeys(operation):
 				s.addArrayStatement(operation, byKeyScan, nil)
 			case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:

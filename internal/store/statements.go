@@ -32,6 +32,8 @@ const (
 	byKey lookupMethod = iota
 	// byKeyScan reads all keys in one index scan. An update joins the rows to their new values by hash.
 	byKeyScan
+	// byKeyRange is for addKeyRangeUpdates.
+	byKeyRange
 	byKeyReturningAddress
 	byAddress
 	// prefetchByKey only reads the rows.
@@ -65,7 +67,9 @@ type rowStatement struct {
 	parameters []arrayParameter
 	// needsIndexOrder is set if the statement has to be planned under indexOrderPlannerStatement.
 	needsIndexOrder bool
-	rawTypes        rawTypes
+	// subscript is set for byKeyRange. It selects a row's element of an array.
+	subscript string
+	rawTypes  rawTypes
 }
 
 type arrayParameter struct {
@@ -108,7 +112,7 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 		array, parameterType = fmt.Sprintf("slipstream.view_array(%s, -1, false, '{}'::%s[])", array, rawarray.GetTypeName(source.ElementType)), pgtype.ByteaOID
 	}
 	r.parameters, r.parameterTypes = append(r.parameters, arrayParameter{valueIndex, source.ElementType, array}), append(r.parameterTypes, parameterType)
-	value := fmt.Sprintf("source.value_%d", len(r.parameters))
+	value := fmt.Sprintf("source.value_%d%s", len(r.parameters), r.subscript)
 	if source.IsStored {
 		value = storedvalue.FormatParse(value, "SELECT NULL::"+source.TypeName+" LIMIT 0", source.Length)
 	}
@@ -120,6 +124,9 @@ func (r *rowStatement) addColumn(source column, valueIndex int) string {
 
 // formatSource returns the parameters as rows. In a select list, unnest does not materialize them.
 func (r *rowStatement) formatSource() string {
+	if r.subscript != "" {
+		return r.formatRangeSource()
+	}
 	arrays := make([]string, len(r.parameters))
 	for index, parameter := range r.parameters {
 		arrays[index] = fmt.Sprintf("unnest(%s) AS value_%d", parameter.array, index+1)

@@ -18,13 +18,15 @@ func TestRawArraysAndKeptValuesGiveThePrimarysRows(t *testing.T) {
 			md5(n::text)::uuid, 'é' || n, nullif(n % 70, 1)::text, repeat('ö', n % 5), int4send(n), n / 3.0, n / 7.0,
 			CASE WHEN n % 11 > 0 THEN jsonb_build_object('n', n / 8.0, 'text', repeat(E'"\n😀', n % 40), 'list', jsonb_build_array(n, true, NULL, '{}'::jsonb)) END,
 			to_json(n), 'a'::label, ARRAY[n]
-		FROM (SELECT generate_series(1, 1500)) numbers(n)`})
+		FROM (SELECT generate_series(1, 3000)) numbers(n)`})
 	const compressionSQL = `SELECT string_agg(concat_ws(' ', pg_column_compression(body), pg_column_compression(bytes), pg_column_compression(document),
 		pg_column_compression(plain)), ',' ORDER BY id) FROM item WHERE id IN (1, 2)`
 	for _, sql := range []string{
 		"INSERT INTO item TABLE sample",
 		"UPDATE item SET whole = whole + 1, document = document || '{\"added\": -0.0010}'",
 		"UPDATE item SET small = NULL WHERE id <= 40",
+		"ALTER TABLE item DROP list", // No range of keys is updated in a table with an array.
+		"UPDATE item SET whole = whole + 1, body = body || 'x' WHERE id % 7 > 0",
 		"UPDATE item SET amount = CASE id WHEN 700 THEN 'NaN' ELSE amount + 1 END",
 		"INSERT INTO item (id, document) SELECT -id, CASE id WHEN 50 THEN '1e300' ELSE document END FROM item WHERE id <= 100",
 		`UPDATE item SET body = repeat('b', 3000), bytes = repeat('c', 3000)::bytea, document = to_jsonb(repeat('d', 3000)), plain = to_json(repeat('e', 3000)) WHERE id IN (1, 2)`,
