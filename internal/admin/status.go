@@ -38,7 +38,7 @@ type ReplicaStatus struct {
 
 	ReceivedLSN change.Position `json:"received_lsn"`
 	VisibleLSN  change.Position `json:"visible_lsn"`
-	// DurableLSN survives a crash or a power loss. It is 0/0 until the store has recovered.
+	// DurableLSN survives a crash or a power loss. It is 0/0 during a seed.
 	DurableLSN change.Position `json:"durable_lsn"`
 	// StalenessSeconds is null until a heartbeat has proven the published snapshot's freshness.
 	StalenessSeconds *float64 `json:"staleness_seconds"`

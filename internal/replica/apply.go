@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
+	"slipstream/internal/datadir"
 	"slipstream/internal/gateway"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
@@ -247,6 +248,9 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		return err
 	}
 	defer markFile.Close()
+	if err := datadir.SyncDirectory(s.directory); err != nil {
+		return err
+	}
 	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
 		var catchUpStart change.Position
@@ -262,8 +266,10 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		if durable = max(durable, s.getDurablePosition()); err != nil || durable == 0 {
 			return err
 		}
-		if err := writeDurableMark(markFile, durable); err != nil {
-			return err
+		if durable != s.getDurablePosition() {
+			if err := writeDurableMark(markFile, durable); err != nil {
+				return err
+			}
 		}
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))

@@ -122,7 +122,7 @@ type node struct {
 	// cloneReceiver is set during a clone, and cloneRefusal says why the latest seed is none.
 	cloneReceiver atomic.Pointer[clone.Receiver]
 	cloneRefusal  atomic.Pointer[string]
-	// durablePosition is zero until the store has recovered, and while it seeds.
+	// durablePosition is zero from the start of a seed until the first flush after it.
 	durablePosition atomic.Uint64
 	// localTypes is nil before the store has started.
 	localTypes atomic.Pointer[schema.LocalTypes]
@@ -189,6 +189,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.followServerSettings()
+	n.restoreDurablePosition()
 	n.config.Schema.GetSource, n.config.Schema.OnLocalTypes = n.relaySource.get, n.announceLocalTypes
 	n.config.Schema.FatalScripts, n.config.Schema.IndexMonitor = &schema.FatalScripts{}, &n.indexMonitor
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
@@ -56,22 +59,34 @@ func (n *node) removeStateFiles(paths ...string) error {
 
 // The durable mark is a position that was on disk when the mark was written: 8 bytes, big-endian,
 // and their complement. PostgreSQL takes a damaged WAL record for the end of the WAL, and would
-// open with pages that are ahead of it; a position below the mark reveals that. The mark is not
-// synced, because an older one is still true.
+// open with pages that are ahead of it; a position below the mark reveals that. The mark is synced
+// before its position is reported, so the next process can report it until its own first flush.
 
 func (n *node) getDurableMarkPath() string { return filepath.Join(n.directory, "durable") }
 
 func writeDurableMark(file *os.File, position change.Position) error {
 	_, err := file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(position)), ^uint64(position)), 0)
-	return err
+	return cmp.Or(err, unix.Fdatasync(int(file.Fd())))
+}
+
+// readDurableMark returns zero for a missing or torn mark, which proves nothing.
+func (n *node) readDurableMark() change.Position {
+	content, _ := os.ReadFile(n.getDurableMarkPath())
+	if len(content) != 16 || binary.BigEndian.Uint64(content) != ^binary.BigEndian.Uint64(content[8:]) {
+		return 0
+	}
+	return change.Position(binary.BigEndian.Uint64(content))
+}
+
+// restoreDurablePosition precedes the first status. A store that turns out to lack the position is seeded, which resets it.
+func (n *node) restoreDurablePosition() {
+	if _, err := n.readSeedState(); err == nil {
+		n.durablePosition.Store(uint64(n.readDurableMark()))
+	}
 }
 
 func (n *node) checkDurableMark(recovered change.Position) error {
-	content, _ := os.ReadFile(n.getDurableMarkPath()) // A missing or torn mark proves nothing.
-	if len(content) != 16 || binary.BigEndian.Uint64(content) != ^binary.BigEndian.Uint64(content[8:]) {
-		return nil
-	}
-	if mark := change.Position(binary.BigEndian.Uint64(content)); recovered < mark {
+	if mark := n.readDurableMark(); recovered < mark {
 		return fmt.Errorf("%w: it recovered to %s, but %s was on disk", store.ErrDamaged, recovered, mark)
 	}
 	return nil

@@ -67,10 +67,10 @@ func (r *run) drainBacklog(unit string, write func(count *atomic.Int64) error) e
 	// The time starts at the last poll that found the store still recovering.
 	startTime = time.Now()
 	if err := waitForStatus(r, replica, func(status admin.ReplicaStatus) bool {
-		if status.DurableLSN == 0 {
+		if status.ReceivedLSN == 0 {
 			startTime = time.Now()
 		}
-		return status.DurableLSN != 0
+		return status.ReceivedLSN != 0
 	}); err != nil {
 		return err
 	}

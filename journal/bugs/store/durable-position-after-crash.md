@@ -9,3 +9,12 @@ An independent tester (a model) saw a serving replica with a store in memory rep
 **Test.** `TestDurablePositionDoesNotWaitForAnImageAfterACrash`.
 
 **Cost.** None.
+
+## Before the first flush
+
+Any restarted replica still reported `0/0` until its store had recovered. It now reports its durable mark meanwhile.
+
+The mark was not synced, because an older one is still evidence of damage. But reporting an older one after a power loss would be a real decrease, which is worse than `0/0`.
+So each flush that advances the position also calls `fdatasync` on those 16 bytes, at most five times a second. Trusting the mark only within one boot would have left the power loss open.
+
+**Test.** `TestDurablePositionDoesNotDecreaseAtARestart`.
