@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/serverlog"
 	"slipstream/internal/replica/tablesync"
+	"slipstream/internal/schema"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/storefiles"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// serviceConnections covers exporters, seeding, table copies, maintenance, prefetching and the gateway's own session.
-	serviceConnections = 64 + store.MaxPrefetchSessions
+	serviceConnections = 64 + store.MaxPrefetchSessions + schema.MaxJobSessions
 	// reservedConnections have to stay free at a client's login, however many sessions the replica has. The gateway limits the clients.
 	reservedConnections = 16
 	// storeWALSegmentMebibytes is small enough for the checkpoints, which start at the end of a segment.

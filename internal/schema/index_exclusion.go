@@ -39,11 +39,12 @@ type describedIndex struct {
 	Schemas, Names [][]byte
 }
 
-// A view can group by a primary key. pg_dump and JDBC need the index that a foreign key refers to.
+// A view can group by a primary key. pg_dump and JDBC need the index that a foreign key refers to. An extension's update script can name its indexes.
 const describedIndexesSQL = `
 	SELECT i.oid, t.id, coalesce(stored.oid, 0), table_oid, index_name, CASE
 		WHEN i.definition ->> 'constraint' = 'p' THEN 'it is the primary key'
 		WHEN CASE WHEN stored.oid IS NOT NULL THEN slipstream.is_lookup_index(stored.oid) END THEN 'apply finds rows through it'
+		WHEN EXISTS (SELECT FROM ONLY pg_depend WHERE classid = 'pg_class'::regclass AND objid = table_oid AND deptype = 'e' OFFSET 0) THEN 'its table belongs to an extension'
 		WHEN CASE WHEN i.definition -> 'key' <> 'null' THEN EXISTS (
 			SELECT FROM slipstream.object o, jsonb_array_elements(o.definition -> 'foreignKeys') k
 			WHERE o.sub = -1 AND jsonb_path_query_array(o.definition, '$.foreignKeys[*].table') @> jsonb_build_array(t.id::bigint)
@@ -99,7 +100,7 @@ func (m *maintainer) excludeIndex(ctx context.Context, s session, index describe
 
 // matchesExclusion reports whether apply or a seed leaves the index to RunMaintenance. It misses an ancestor's index that is not stored yet.
 func (r *reconciler) matchesExclusion(ctx context.Context, patterns []string, table, index *object) (bool, error) {
-	if len(patterns) == 0 || !table.isLeaf() || index.Constraint == "p" || r.isSeeding {
+	if len(patterns) == 0 || !table.isLeaf() || table.Member || index.Constraint == "p" || r.isSeeding {
 		return false, nil
 	}
 	var found describedIndex

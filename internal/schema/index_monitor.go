@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -87,6 +88,12 @@ func (m *IndexMonitor) setFailure(key replicaIndexKey, reason string) (isNew boo
 	isNew = m.failures[key].reason != reason
 	m.failures[key] = indexFailure{reason, time.Now()}
 	return isNew
+}
+
+func (m *IndexMonitor) deleteFailures(isObsolete func(replicaIndexKey) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.failures, func(key replicaIndexKey, _ indexFailure) bool { return isObsolete(key) })
 }
 
 func (m *IndexMonitor) hasRecentFailure(key replicaIndexKey) bool {

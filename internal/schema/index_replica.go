@@ -134,6 +134,9 @@ func (m *maintainer) listReplicaIndexJobs(ctx context.Context, s session) (jobs 
 			failure = cmp.Or(failure, "the table does not exist")
 		}
 		m.recordReplicaIndexFailure(index, "", failure)
+		m.monitor.deleteFailures(func(key replicaIndexKey) bool {
+			return key.marker == index.marker && key.tableName != "" && !slices.ContainsFunc(targets, func(table target) bool { return table.Name == key.tableName })
+		})
 		for _, table := range targets {
 			if m.monitor.hasRecentFailure(replicaIndexKey{index.marker, table.Name}) {
 				continue

@@ -23,11 +23,14 @@ import (
 //  4. One job on a large table has the store's maintenance_work_mem and parallel workers. All others together have that much memory again.
 //  5. A job checks again that its work is needed, because it can have been queued long ago. A failed one is found by the next search.
 
+// MaxJobSessions bounds the sessions of RunMaintenance's running jobs.
+const MaxJobSessions = 12
+
 const (
-	// maxJobSessions bounds the running jobs, and maxCleanupSessions those of them that are a cleanupJob.
-	maxJobSessions, maxCleanupSessions = 12, 4
-	minJobSlots, maxJobSlots           = 2, 6
-	largeTableBytes                    = 64 << 20
+	// maxCleanupSessions bounds those of them that run a cleanupJob.
+	maxCleanupSessions       = 4
+	minJobSlots, maxJobSlots = 2, 6
+	largeTableBytes          = 64 << 20
 	// The running jobs are observed after a tenth of the time since one was last started, within these limits.
 	minObservationPeriod, maxObservationPeriod = 5 * time.Millisecond, 100 * time.Millisecond
 )
@@ -94,7 +97,7 @@ type jobScheduler struct {
 
 func newJobScheduler(connect func(context.Context) (*pgx.Conn, error), logger *slog.Logger) *jobScheduler {
 	return &jobScheduler{connect: connect, logger: logger, slotCount: min(max(scheduling.GetCount()/2, minJobSlots), maxJobSlots),
-		running: map[uint32]*runningJob{}, finished: make(chan *runningJob, maxJobSessions)}
+		running: map[uint32]*runningJob{}, finished: make(chan *runningJob, MaxJobSessions)}
 }
 
 // replaceJobs replaces the queued jobs of some kinds.
@@ -125,7 +128,7 @@ func (c *jobScheduler) countRunningJobs(isCounted func(*runningJob) bool) (count
 
 // selectJob returns the index of the queued job that may start now, or -1. Small tables come first, but do not starve the large ones.
 func (c *jobScheduler) selectJob() int {
-	if len(c.running) >= maxJobSessions || c.countRunningJobs(func(j *runningJob) bool { return !j.isWaiting }) >= c.slotCount {
+	if len(c.running) >= MaxJobSessions || c.countRunningJobs(func(j *runningJob) bool { return !j.isWaiting }) >= c.slotCount {
 		return -1
 	}
 	largeCount := c.countRunningJobs(func(j *runningJob) bool { return j.isLarge() && !j.isWaiting })
@@ -181,7 +184,7 @@ func (j *runningJob) execute(ctx context.Context) error {
 	const minMemoryKibibytes = 1024
 	if err := j.build.exec(ctx, `RESET maintenance_work_mem; RESET max_parallel_maintenance_workers;
 		SELECT set_config('maintenance_work_mem', greatest(pg_size_bytes(current_setting('maintenance_work_mem')) / 1024 / %d, %d)::text, false),
-			set_config('max_parallel_maintenance_workers', '0', false) WHERE NOT %t`, maxJobSessions, minMemoryKibibytes, j.hasAllResources); err != nil {
+			set_config('max_parallel_maintenance_workers', '0', false) WHERE NOT %t`, MaxJobSessions, minMemoryKibibytes, j.hasAllResources); err != nil {
 		return err
 	}
 	if systems, err := j.build.loadReferenceSystems(ctx); err != nil || systems.isChanging() {

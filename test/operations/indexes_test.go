@@ -19,7 +19,7 @@ import (
 const indexFixture = `
 	CREATE TABLE account (id int PRIMARY KEY, code int NOT NULL UNIQUE, email text NOT NULL UNIQUE, balance int, region int);
 	INSERT INTO account SELECT n, n, n::text, n, n FROM generate_series(1, 20000) n;
-	CREATE INDEX by_balance ON account (balance); CREATE INDEX by_region ON account (region);
+	CREATE INDEX by_balance ON account (balance); CREATE INDEX by_region ON account (region); CREATE INDEX like_pkey ON account (id, region);
 	CREATE TABLE entry (id int PRIMARY KEY, code int REFERENCES account (code), amount int) PARTITION BY RANGE (id);
 	CREATE TABLE entry_1 PARTITION OF entry FOR VALUES FROM (0) TO (100); CREATE TABLE entry_2 PARTITION OF entry FOR VALUES FROM (100) TO (200);
 	CREATE INDEX by_amount ON entry (amount); CREATE INDEX by_code ON entry (code); INSERT INTO entry SELECT n, n, n FROM generate_series(1, 199) n`
@@ -79,17 +79,18 @@ func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 	c.ExecPrimary(t, "UPDATE account SET balance = 0 WHERE id % 100 = 0; UPDATE entry SET amount = 0")
 	c.WaitUntilCaughtUp(t)
 	reader := c.ConnectReplicaWithLongWait(t, 0)
-	pgtest.Exec(t, reader, "SET enable_seqscan = off")
+	pgtest.Exec(t, reader, "SET enable_seqscan = off; SET enable_sort = off; SET enable_incremental_sort = off")
+	pgtest.Exec(t, reader, "SELECT FROM account ORDER BY id, region LIMIT 1")
 	pgtest.Exec(t, reader, "SELECT FROM account WHERE region = 7 UNION ALL SELECT FROM entry_2 WHERE code = 150")
 	testsupport.RequireNoError(t, reader.Close(t.Context()))
 	report := waitForStates(map[string]admin.IndexState{
 		"by_region": admin.IndexUsed, "by_code": admin.IndexUsed, "by_balance": admin.IndexUnused, "by_amount": admin.IndexExcluded,
-		"account_email_key": admin.IndexExcluded, "account_pkey": admin.IndexRequired, "account_code_key": admin.IndexRequired,
+		"like_pkey": admin.IndexUncertain, "account_email_key": admin.IndexExcluded, "account_pkey": admin.IndexRequired, "account_code_key": admin.IndexRequired,
 	})
 	if !slices.Equal(report.UnmatchedPatterns, []string{"mistyped"}) {
 		t.Errorf("the unmatched patterns are %q, expected only mistyped", report.UnmatchedPatterns)
 	}
-	expectOutput(t, []string{"indexes", "--admin-url", adminURL}, 0, "1 of 8 indexes", "public.by_balance\n", "because a foreign key refers to it")
+	expectOutput(t, []string{"indexes", "--admin-url", adminURL}, 0, "1 of 9 indexes", "public.by_balance\n", "because a foreign key refers to it")
 
 	// A flag overrides the file, and a clone builds the indexes that its peer has excluded.
 	_, err := c.AddReplica()
