@@ -55,6 +55,7 @@ func (s *Server) Start(ctx context.Context) error {
 
 	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.getClusterName())
 	command.SysProcAttr.Pdeathsig = syscall.SIGINT
+	s.linkSnapshotDirectory(command)
 	exited := make(chan struct{})
 	markExited := sync.OnceFunc(func() { close(exited) })
 	exitResult := make(chan error, 1)
@@ -188,6 +189,7 @@ func (s *Server) Kill() {
 		time.Sleep(pollInterval)
 	}
 	s.removeSharedMemory(killedPostmaster)
+	s.unlinkSnapshotDirectory()
 	s.waitForLogFile()
 }
 

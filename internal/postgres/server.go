@@ -55,6 +55,8 @@ type Config struct {
 	RecoversByPromotion bool
 	// CapturesLog passes the server's log through Server.Log, which overrides serverlog.FixedSettings.
 	CapturesLog bool
+	// KeepsSnapshotsInMemory makes exports of snapshots cheaper. Their errors then have to reach Server.HandleExportError.
+	KeepsSnapshotsInMemory bool
 }
 
 // Server is a PostgreSQL data directory and, between Start and its exit, the server on it.
@@ -81,6 +83,8 @@ type Server struct {
 	markExited func()
 	// logCopied is closed when the log file has the lines of the latest run. It is nil without Config.CapturesLog.
 	logCopied chan struct{}
+	// snapshotDirectory is nil, or the locked directory in memory of the latest run.
+	snapshotDirectory *os.File
 }
 
 // Open creates the server's directory if necessary. The caller must be its only user.

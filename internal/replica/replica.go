@@ -196,7 +196,8 @@ func Run(ctx context.Context, config Config) error {
 	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
-		GraceTime: config.ReaderGraceTime,
+		GraceTime:     config.ReaderGraceTime,
+		OnExportError: func(err error) { n.server.HandleExportError(err) },
 	})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 
@@ -264,7 +265,7 @@ func (n *node) openStore(ctx context.Context) (err error) {
 	}
 	n.serverConfig = postgres.Config{
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser, RecoversByPromotion: true,
-		CapturesLog: true, FirstOID: schema.FirstStoreOID,
+		CapturesLog: true, KeepsSnapshotsInMemory: true, FirstOID: schema.FirstStoreOID,
 		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	if n.server, err = postgres.Open(n.serverConfig); err != nil {

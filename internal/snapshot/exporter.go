@@ -84,6 +84,7 @@ func (e *exporter) canEnd(now time.Time) bool {
 // exporterPool rotates exporters over a few connections. Its mutex is never held during I/O.
 type exporterPool struct {
 	connect             func(context.Context) (*pgconn.PgConn, error)
+	onError             func(error)
 	catalogVersionQuery string
 	logger              *slog.Logger
 	background          sync.WaitGroup
@@ -110,6 +111,7 @@ func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, e
 	exported, err := p.tryExport(ctx, false)
 	if err != nil && ctx.Err() == nil {
 		p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
+		p.onError(err)
 		exported, err = p.tryExport(ctx, true)
 	}
 	if err != nil && ctx.Err() != nil {

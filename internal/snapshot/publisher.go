@@ -43,6 +43,8 @@ type Config struct {
 	Connect func(context.Context) (*pgconn.PgConn, error)
 	// CatalogVersionQuery is optional, and selects one value that changes with the store's definitions.
 	CatalogVersionQuery string
+	// OnExportError is optional, and can remove the cause of an error before the export is tried again.
+	OnExportError func(error)
 	// RequestHeartbeat asks the relay for a heartbeat. It must not block. isUrgent means that a reader waits for it.
 	RequestHeartbeat func(token uint64, isUrgent bool)
 	// AreRolesPolled is optional, and reports whether role changes can arrive after their commit, up to the next heartbeat.
@@ -118,9 +120,12 @@ func NewPublisher(config Config) *Publisher {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	if config.OnExportError == nil {
+		config.OnExportError = func(error) {}
+	}
 	p := &Publisher{
 		config:           config,
-		exporters:        &exporterPool{connect: config.Connect, catalogVersionQuery: config.CatalogVersionQuery, logger: config.Logger},
+		exporters:        &exporterPool{connect: config.Connect, onError: config.OnExportError, catalogVersionQuery: config.CatalogVersionQuery, logger: config.Logger},
 		heartbeatDemands: make(chan struct{}, 1),
 		leases:           make(map[*Lease]struct{}),
 		lastBarrier:      &barrierRecord{},

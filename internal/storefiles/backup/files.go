@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"slipstream/internal/postgres"
 )
 
 // Paths in a data directory.
@@ -22,7 +24,7 @@ const (
 
 var (
 	// The server empties or does not need these at a start. addWAL adds the segments that recovery reads.
-	omittedDirectories  = []string{WALDirectory, "pg_replslot", "pg_dynshmem", "pg_notify", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
+	omittedDirectories  = []string{WALDirectory, "pg_replslot", "pg_dynshmem", "pg_notify", "pg_serial", postgres.SnapshotDirectory, "pg_stat_tmp", "pg_subtrans"}
 	omittedFilePrefixes = []string{"postmaster.", "backup_label", "pg_internal.init", "pg_control"}
 )
 
@@ -48,6 +50,11 @@ func VisitFiles(ctx context.Context, directory string, visit func(path string, f
 			return nil
 		case entry.IsDir():
 			return visit(path, nil)
+		case path == postgres.SnapshotDirectory: // The link counts as an empty directory.
+			if err := visit(path, nil); !errors.Is(err, fs.SkipDir) {
+				return err
+			}
+			return nil
 		case !entry.Type().IsRegular():
 			return fmt.Errorf("%s in %s is not a regular file", path, directory)
 		}
