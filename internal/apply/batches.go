@@ -19,7 +19,7 @@ const (
 	// twoPhaseDecayBatches is the number of batches over which a slow two-phase commit is forgotten.
 	twoPhaseDecayBatches = 256
 	// maxBatchScaleFactor multiplies the batch interval and the rows of a session when no CPU time is idle.
-	maxBatchScaleFactor = 8
+	maxBatchScaleFactor = 4
 	// slowBatchDuration is the time from which a batch may have revealed a slow table.
 	slowBatchDuration = time.Second
 )
@@ -33,6 +33,8 @@ type batchWriter struct {
 	limits       batch.Limits
 	builders     [batch.MaxSessions]rowset.Builder
 	dependencies rowset.Dependencies
+	// hasFallenBehind is set if the latest batch took longer than the batch interval.
+	hasFallenBehind bool
 	// twoPhaseDuration is a moving average of the commits on several sessions.
 	twoPhaseDuration time.Duration
 	// hasOutdatedSummaries concerns the commits that the leader has taken from the inbox, and hasNewEstimates those that are still in it.
@@ -55,7 +57,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	startTime := time.Now()
 	w.history, w.catalog = e.history, e.shared.Catalog
 	w.twoPhaseDuration -= w.twoPhaseDuration / twoPhaseDecayBatches
-	plan := w.limits.PlanBatch(&w.Batch, e.estimateTwoPhaseDuration(), e.getBatchScaleFactor())
+	plan := w.limits.PlanBatch(&w.Batch, e.estimateTwoPhaseDuration(), e.getBatchScaleFactor(), w.hasFallenBehind)
 	sessions, err := e.acquireBatchSessions(ctx, 0, plan.PartitionCount+plan.SliceCount)
 	if err != nil {
 		return err
@@ -74,6 +76,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 		e.beginUnit(unit{})
 		return fmt.Errorf("apply the commits after %s through %s: %w", e.shared.Committed, w.Position, err)
 	}
+	w.hasFallenBehind = time.Since(startTime) > e.getBatchInterval()
 	if time.Since(startTime) >= slowBatchDuration {
 		w.invalidateSummaries()
 	}
@@ -88,6 +91,10 @@ func (e *Engine) getBatchScaleFactor() float64 {
 		return 1
 	}
 	return 1 + (maxBatchScaleFactor-1)*e.config.GetCPUPressure()
+}
+
+func (e *Engine) getBatchInterval() time.Duration {
+	return time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor())
 }
 
 // estimateTwoPhaseDuration uses the recent two-phase commits and, since those can be rare, the two flushes that one needs.

@@ -50,7 +50,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 			return ctx.Err()
 		}
 
-		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor()))
+		pacer.RecordEvent(e.getBatchInterval())
 		e.batch.hasOutdatedSummaries, e.batch.hasNewEstimates = e.batch.hasNewEstimates, false
 		e.round = newLeaderRound(commits)
 		for index := range commits {

@@ -156,14 +156,15 @@ type Plan struct {
 
 // PlanBatch chooses partitions only if they save more time than a two-phase commit has recently taken: on a
 // busy disk that commit would make the next batch larger, and so sustain itself. scaleFactor multiplies the rows of a session.
-func (l Limits) PlanBatch(divided *Batch, twoPhaseDuration time.Duration, scaleFactor float64) (plan Plan) {
+// It also raises MinDividedWeight, unless the previous batch has fallen behind.
+func (l Limits) PlanBatch(divided *Batch, twoPhaseDuration time.Duration, scaleFactor float64, hasFallenBehind bool) (plan Plan) {
 	weight, insertWeight := divided.Summary.Weight, divided.Summary.InsertWeight
 	countSessions := func(total, perSession rowset.Weight) int { return int(float64(total/perSession) / scaleFactor) }
 	minWeight := l.MinPartitionedWeight * rowset.Weight(1+twoPhaseDuration/partitionSaving)
 	if summary := &divided.Summary; !summary.NeedsWhole && max(weight, largestCommitFactor*divided.largestWeight) >= minWeight {
 		return Plan{PartitionCount: min(2+countSessions(max(weight, divided.largestWeight), l.SliceWeight), l.MaxPartitions, summary.ChangeCount)}
 	}
-	if weight < l.MinDividedWeight*rowset.Weight(1+scaleFactor)/2 {
+	if weight < l.MinDividedWeight || !hasFallenBehind && weight < l.MinDividedWeight*rowset.Weight(1+scaleFactor)/2 {
 		return Plan{PartitionCount: 1}
 	}
 	if plan.InsertSessionCount = min(countSessions(insertWeight, l.InsertSessionWeight), l.MaxInsertSessions); plan.InsertSessionCount > 0 {

@@ -1,6 +1,7 @@
 package rowset
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,15 +22,23 @@ const (
 	minUnmeasuredWeight, unmeasuredFactor = 256, 64
 	// factorScale is the fixed-point scale of a costEstimate.
 	factorScale = 256
+	// minRiseDuration exceeds the stalls of a machine without idle processors (journal/decisions/apply/cost-per-batch.md).
+	minRiseDuration = 500 * time.Millisecond
 	// mergedAway is the costEstimate.latest of a kind of change that has merged into other kinds, so that the store cannot measure it.
 	mergedAway = -1
 )
 
 // costEstimate is how many times longer than unitDuration one kind of operation takes on one table, as a slow index or
-// a cold cache makes it. It is the lower of the last two measurements, so that a single stall does not count.
+// a cold cache makes it. It falls to each lower measurement. It rises only if at least two consecutive ones
+// are higher and span minRiseDuration, and then to their lowest: a stall delays many sessions, and several batches.
 type costEstimate struct {
 	// latest is zero without a measurement.
 	factor, latest atomic.Int64
+
+	mutex sync.Mutex
+	// riseStartTime is the start of the first of the consecutive higher measurements, and riseFactor their lowest. That is zero if there is none.
+	riseStartTime time.Time
+	riseFactor    int64
 }
 
 func (c *costEstimate) getFactor() float64 {
@@ -39,12 +48,22 @@ func (c *costEstimate) getFactor() float64 {
 // isUnknown reports whether the operation only seems ordinary for lack of a measurement.
 func (c *costEstimate) isUnknown() bool { return c.latest.Load() == 0 && c.getFactor() < 2 }
 
-func (c *costEstimate) addMeasurement(factor float64) {
+func (c *costEstimate) addMeasurement(factor float64, startTime, endTime time.Time) {
 	measured := int64(max(factor, 1) * factorScale)
-	if previous := c.latest.Swap(measured); previous > 0 {
-		measured = min(measured, previous)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch previous := c.latest.Swap(measured); {
+	case previous <= 0 || measured <= c.factor.Load():
+		c.factor.Store(measured)
+		c.riseFactor = 0
+	case c.riseFactor == 0:
+		c.riseStartTime, c.riseFactor = startTime, measured
+	case endTime.Sub(c.riseStartTime) < minRiseDuration:
+		c.riseFactor = min(c.riseFactor, measured)
+	default:
+		c.factor.Store(min(c.riseFactor, measured))
+		c.riseStartTime, c.riseFactor = startTime, measured
 	}
-	c.factor.Store(measured)
 }
 
 // RecordMergedKinds takes encoded changes and the operations that they have merged into. A kind of change
@@ -108,7 +127,8 @@ func RecordDuration(operations []Operation, duration time.Duration) {
 	expected := float64(max(estimated, 1)) * float64(unitDuration)
 	overhead := maxRoundTripOverhead + time.Duration(len(operations))*maxStatementOverhead
 	correction := min(max(expected, float64(duration-overhead)), float64(duration)) / expected
+	endTime := time.Now()
 	for cost, factor := range factors {
-		cost.addMeasurement(factor * correction)
+		cost.addMeasurement(factor*correction, endTime.Add(-duration), endTime)
 	}
 }
