@@ -9,6 +9,11 @@ import (
 	"slipstream/internal/apply/stream"
 )
 
+// LatencyTuner is a Session that can get a processor sooner than the others.
+type LatencyTuner interface {
+	PreferLowLatency()
+}
+
 // acquireBatchSessions returns count of the leader's sessions from the index first on, and opens those that it lacks.
 func (e *Engine) acquireBatchSessions(ctx context.Context, first, count int) ([]Session, error) {
 	sessions := e.batchSessions[first : first+count]
@@ -21,6 +26,9 @@ func (e *Engine) acquireBatchSessions(ctx context.Context, first, count int) ([]
 				return nil
 			}
 			opened, err := e.config.Store.Connect(ctx)
+			if tuner, canTune := opened.(LatencyTuner); canTune {
+				tuner.PreferLowLatency()
+			}
 			e.runLocked(func() { sessions[index] = opened })
 			return err
 		})

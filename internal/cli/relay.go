@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/changelog"
 	"slipstream/internal/relay/server"
+	"slipstream/internal/scheduling"
 )
 
 func newRelayCommand() *cobra.Command {
@@ -51,6 +52,7 @@ func newRelayCommand() *cobra.Command {
 			return err
 		}
 		configureRuntime()
+		scheduling.UseShortSlicesInProcess()
 		config.Logger.Info("starting a relay", "version", getVersion(), "data_dir", config.DataDirectory)
 		return server.Run(command.Context(), config)
 	}

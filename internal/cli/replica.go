@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/seed"
 )
 
@@ -89,6 +90,7 @@ func newReplicaCommand() *cobra.Command {
 		}
 		configureRuntime()
 		relaxTimers()
+		scheduling.UseShortSlicesInProcess()
 		config.Logger.Info("starting a replica", "version", getVersion(), "data_dir", config.DataDirectory)
 		return replica.Run(command.Context(), config)
 	}

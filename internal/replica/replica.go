@@ -26,6 +26,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
 	"slipstream/internal/snapshot"
@@ -327,6 +328,7 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 	if err != nil {
 		return nil, err
 	}
+	scheduling.UseShortSlices(int(conn.PgConn().PID()))
 	return conn.PgConn(), nil
 }
 

@@ -4,6 +4,8 @@ package subprocess
 import (
 	"os/exec"
 	"runtime"
+
+	"slipstream/internal/scheduling"
 )
 
 // Start starts a command whose SysProcAttr sets Pdeathsig, and calls onExit with the result of its Wait.
@@ -12,6 +14,7 @@ func Start(command *exec.Cmd, onExit func(error)) error {
 	go func() {
 		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
 		runtime.LockOSThread()
+		scheduling.UseDefaultSlices()
 		err := command.Start()
 		started <- err
 		if err == nil {
