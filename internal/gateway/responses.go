@@ -220,7 +220,7 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 
 // relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
 func (s *session) relayNotice(pending *request, body []byte, size int) {
-	isForwarded := pending.mode != responseDiscard && !pending.hasTraceKey && !isTraceNotice(body) && s.checkInterruption()
+	isForwarded := pending.mode != responseDiscard && !pending.hasTraceKey && !isTraceNotice(body) && !isPendingDetachWarning(body) && s.checkInterruption()
 	s.transferResponse(size, isForwarded)
 	current := s.block.Load()
 	mayRepeat := s.attempt.state == attemptRepeatable && current.getLease() != nil &&
@@ -228,6 +228,12 @@ func (s *session) relayNotice(pending *request, body []byte, size int) {
 	if isForwarded && !mayRepeat && !s.mayResetIsolation() {
 		s.flushClient()
 	}
+}
+
+// isPendingDetachWarning reports whether a notice says that a table has several pending detaches, as only the store's can.
+func isPendingDetachWarning(body []byte) bool {
+	routine, _ := pgwire.FindErrorField(body, 'R')
+	return string(routine) == "find_inheritance_children_extended"
 }
 
 // relayError sends the client the first error of its group, or a clearer one in its place.

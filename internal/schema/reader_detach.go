@@ -14,7 +14,8 @@ import (
 // DETACH PARTITION CONCURRENTLY ends no reader. The store retains the link as a pending detach, and PostgreSQL's planner includes
 // such a partition exactly under the snapshots that precede it. The invariants are:
 //
-//  1. A parent has at most one retained partition, and no default partition. PostgreSQL supports nothing else.
+//  1. A parent with retained partitions has no default partition, and their rows of pg_inherits have one xmin: a backend caches
+//     one list of partitions for all snapshots that omit any. A guard on each refuses the snapshots between its detach and that xmin.
 //  2. For DDL and for apply's rows, the child is an ordinary table. Only pg_inherits and its relpartbound show the link.
 //  3. RunMaintenance releases it, without an exclusive lock, once no older snapshot can be read.
 //  4. A change that excludes the readers of the parent, of its ancestors or of the child's tree first releases it, and excludes the parent's readers.
@@ -34,7 +35,7 @@ func (r *reconciler) retainPartition(ctx context.Context, parent, child, link *o
 	if r.barrier == nil || r.options.Snapshots == nil || !slices.Contains(r.concurrentDetaches, link) {
 		return false, nil
 	}
-	if err := cmp.Or(r.releasePartitionOf(ctx, parent), r.clearDisplayedFlags(ctx, child.storeOID)); err != nil {
+	if err := r.clearDisplayedFlags(ctx, child.storeOID); err != nil {
 		return false, err
 	}
 	if isRetained, err = pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.retain_partition($1, $2)", parent.storeOID, child.storeOID); isRetained {
@@ -49,8 +50,8 @@ func (r *reconciler) releaseLinkedPartitions(ctx context.Context, table *object)
 	return r.releasePartitions(ctx, "SELECT slipstream.release_linked_partitions($1)", table)
 }
 
-// releasePartitionOf releases the one that parent retains, if there is one.
-func (r *reconciler) releasePartitionOf(ctx context.Context, parent *object) error {
+// releasePartitionsOf releases those that parent retains.
+func (r *reconciler) releasePartitionsOf(ctx context.Context, parent *object) error {
 	return r.releasePartitions(ctx, "SELECT slipstream.release_partition(parent_oid, child_oid, 'ACCESS EXCLUSIVE') FROM slipstream.retained_partition WHERE parent_oid = $1", parent)
 }
 
@@ -74,7 +75,7 @@ func (r *reconciler) attachBesideRetainedPartition(ctx context.Context, parent *
 			return err
 		}
 	}
-	if err := r.releasePartitionOf(ctx, parent); err != nil {
+	if err := r.releasePartitionsOf(ctx, parent); err != nil {
 		return err
 	}
 	return attach()
@@ -82,15 +83,15 @@ func (r *reconciler) attachBesideRetainedPartition(ctx context.Context, parent *
 
 // retainedPartition is a row of slipstream.retained_partition.
 type retainedPartition struct {
-	ParentOID, ChildOID, Xmin uint32
+	ChildOID, Xmin uint32
 }
 
-// partitionReleaser holds, for each retained partition, a plan epoch whose snapshots include its detach.
+// partitionReleaser holds, for each retained partition, a plan epoch whose snapshots include that version of its row.
 type partitionReleaser map[retainedPartition]uint64
 
 // releaseUnusedPartitions releases those that no snapshot in use precedes.
 func (epochs partitionReleaser) releaseUnusedPartitions(ctx context.Context, s session, snapshots SnapshotControl) error {
-	retained, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[retainedPartition], "SELECT parent_oid, child_oid, xmin FROM slipstream.retained_partition")
+	retained, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[retainedPartition], "SELECT child_oid, xmin FROM slipstream.retained_partition")
 	if len(retained) == 0 || snapshots == nil {
 		clear(epochs)
 		return err
@@ -102,7 +103,7 @@ func (epochs partitionReleaser) releaseUnusedPartitions(ctx context.Context, s s
 		}
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			return s.exec(ctx, `SELECT slipstream.release_partition(parent_oid, child_oid, 'ACCESS SHARE')
-				FROM (SELECT * FROM slipstream.retained_partition WHERE parent_oid = %d AND xmin = '%d' FOR UPDATE) locked`, partition.ParentOID, partition.Xmin)
+				FROM (SELECT * FROM slipstream.retained_partition WHERE child_oid = %d AND xmin = '%d' FOR UPDATE) locked`, partition.ChildOID, partition.Xmin)
 		}))
 	}
 	return err

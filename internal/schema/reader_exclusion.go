@@ -203,20 +203,18 @@ func (r *reconciler) excludeRowTypeUsers(ctx context.Context) error {
 	return nil
 }
 
-// removeChangeGuards drops the change guards that every snapshot passes.
+// removeChangeGuards drops the change guards that every snapshot passes, and the guards of released partitions.
 func removeChangeGuards(ctx context.Context, s session) error {
-	const removable = `
-		SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_change_')
-			AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
-	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
+	const removable = `FROM pg_statistic_ext WHERE stxnamespace = 'pg_catalog'::regnamespace AND (
+		starts_with(stxname, 'slipstream_change_') AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)
+		OR starts_with(stxname, 'slipstream_detach_') AND stxrelid NOT IN (SELECT child_oid FROM slipstream.retained_partition))`
+	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT DISTINCT stxrelid "+removable)
 	for _, oid := range oids {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			if err := s.lockGuardedTable(ctx, oid); err != nil {
 				return err
 			}
-			return s.exec(ctx, `DO $$ BEGIN
-				IF EXISTS (%[2]s AND stxrelid = %[1]d) THEN PERFORM slipstream.retire_guard('slipstream_change_%[1]d'); END IF;
-			END $$`, oid, removable)
+			return s.exec(ctx, "SELECT slipstream.retire_guard(stxname) %s AND stxrelid = %d", removable, oid)
 		}))
 	}
 	return err

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const onlineFixture = `
@@ -29,7 +31,15 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: onlineFixture})
 		primary, store := clustertest.Connect(t, c.PrimaryDSN), c.ConnectStore(t, 0)
-		holding, late, fresh := connectReplica(t, c), connectReplica(t, c), connectReplica(t, c)
+		holding, late := connectReplica(t, c), connectReplica(t, c)
+		config := late.Config()
+		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+			t.Errorf("a reader received the notice %q", notice.Message)
+		}
+		config.RuntimeParams["slipstream.max_staleness"], config.RuntimeParams["slipstream.wait_timeout"] = "off", "1min"
+		fresh, err := pgx.ConnectConfig(t.Context(), config)
+		testsupport.RequireNoError(t, err)
+		defer fresh.Close(t.Context())
 		checkCurrent := func(reader *pgx.Conn, sql, primarySQL string) {
 			t.Helper()
 			if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, primary, primarySQL); actual != expected {
@@ -49,7 +59,8 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			{"REFRESH MATERIALIZED VIEW CONCURRENTLY total", "UPDATE scan SET weight = weight + 1", "REFRESH MATERIALIZED VIEW CONCURRENTLY total"},
 			{"ALTER TABLE scan DETACH PARTITION scan_0 CONCURRENTLY", "CREATE TABLE scan_5 PARTITION OF scan FOR VALUES FROM (500) TO (600)", "GRANT SELECT ON scan_0 TO PUBLIC",
 				"CREATE TABLE berth (port_id int PRIMARY KEY REFERENCES port)"},
-			{"ALTER TABLE scan DETACH PARTITION scan_1 CONCURRENTLY", "UPDATE scan_1 SET weight = 0"},
+			{"ALTER TABLE scan DETACH PARTITION scan_1 CONCURRENTLY", "UPDATE scan_1 SET weight = 0", "ALTER TABLE scan DETACH PARTITION scan_4 CONCURRENTLY",
+				"ALTER TABLE scan DETACH PARTITION scan_5 CONCURRENTLY"},
 		} {
 			t.Log(commands)
 			expected := pgtest.QueryValue[string](t, primary, onlineSummarySQL)
@@ -81,9 +92,27 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			})
 		}
 
+		// A snapshot between two detaches keeps its running query, but cannot plan the first partition.
+		pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
+		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY")
+		c.WaitUntilCaughtUp(t)
+		expected := pgtest.QueryValue[string](t, primary, onlineSummarySQL)
+		pgtest.Exec(t, late, "BEGIN; DECLARE unread CURSOR FOR "+onlineSummarySQL)
+		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
+		c.WaitUntilCaughtUp(t)
+		if actual := pgtest.QueryValue[string](t, late, "FETCH unread"); actual != expected {
+			t.Errorf("a cursor between two detaches read %q, expected %q", actual, expected)
+		}
+		checkRefused(t, late, onlineSummarySQL, "40001")
+		pgtest.Exec(t, late, "ROLLBACK")
+		checkCurrent(late, onlineSummarySQL, onlineSummarySQL)
+		pgtest.Exec(t, holding, onlineSummarySQL+"; COMMIT")
+		c.ExecPrimary(t, "ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
+		c.WaitUntilCaughtUp(t)
+
 		// These changes do not fit beside a retained partition, and so end its older readers.
 		for _, command := range []string{
-			"ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY", "ALTER TABLE scan ADD note text; ALTER TABLE scan_2 ADD note text",
+			"ALTER TABLE scan ADD note text; ALTER TABLE scan_2 ADD note text",
 			"ALTER TABLE scan_2 DROP note; ALTER TABLE scan_2 ADD note text",
 			"CREATE TABLE overlapping PARTITION OF scan FOR VALUES FROM (250) TO (260); INSERT INTO scan VALUES (250, 1, 1); DROP TABLE overlapping",
 			"CREATE TABLE others PARTITION OF scan DEFAULT; INSERT INTO scan VALUES (250, 1, 1); DROP TABLE others", "DROP TABLE scan_2",
@@ -101,6 +130,13 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			c.ExecPrimary(t, "CREATE TABLE IF NOT EXISTS scan_2 (LIKE scan); ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
 			c.WaitUntilCaughtUp(t)
 		}
+		pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
+		c.ExecPrimary(t, "ALTER TABLE scan_3 ADD note text; ALTER TABLE scan ATTACH PARTITION scan_3 FOR VALUES FROM (300) TO (400)")
+		c.WaitUntilCaughtUp(t)
+		_, err = holding.Exec(t.Context(), onlineSummarySQL)
+		testsupport.ExpectKnownIssue(t, "Attaching a table with rows ends older transactions", "40001", err)
+		pgtest.Exec(t, holding, "ROLLBACK")
+
 		const linksSQL = `SELECT string_agg(concat_ws(' ', relname, relispartition, relpartbound IS NULL, inhparent::regclass,
 			(SELECT sum(attinhcount) FROM pg_attribute WHERE attrelid = oid AND NOT attisdropped)), ', ' ORDER BY relname)
 			FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid WHERE relname ~ '^scan' AND relkind IN ('r', 'p')`

@@ -1,5 +1,16 @@
 -- A concurrent detach that ends no reader (reader_detach.go).
 
+-- Refuses the snapshots that include the detach of a retained partition, but not the latest one of its parent, which has updated its link.
+CREATE OR REPLACE FUNCTION slipstream.check_detach_guard(child oid) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF session_user <> 'slipstream_store' AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = child
+        AND CASE WHEN inhdetachpending AND xmax <> 0 THEN currtid2('pg_inherits', ctid) <> ctid END) THEN
+        PERFORM slipstream.raise_refusal('serialization_failure', format('the former parent of %s was changed after this transaction''s snapshot', child::regclass), true);
+    END IF;
+    RETURN true;
+END $$;
+
 -- Does all that DETACH PARTITION does, without an exclusive lock, but keeps the link as a pending detach, and the bound that it needs.
 -- Returns false, without any change, if older snapshots could not rely on that.
 CREATE OR REPLACE FUNCTION slipstream.retain_partition(parent oid, child oid) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -12,8 +23,11 @@ BEGIN
         RETURN false;
     END IF;
     EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; LOCK %s IN EXCLUSIVE MODE', parent::regclass, child::regclass);
+    EXECUTE format('CREATE STATISTICS IF NOT EXISTS pg_catalog.slipstream_detach_%1$s ON (slipstream.check_detach_guard(%1$L)) FROM %2$s;
+        ALTER STATISTICS pg_catalog.slipstream_detach_%1$s SET STATISTICS 0', child, child::regclass);
+    UPDATE slipstream.retained_partition SET parent_oid = parent WHERE parent_oid = parent; -- They are now retained for as long as this one.
     INSERT INTO slipstream.retained_partition VALUES (parent, child);
-    UPDATE pg_inherits SET inhdetachpending = true WHERE inhrelid = child;
+    UPDATE pg_inherits SET inhdetachpending = true WHERE inhparent = parent AND (inhrelid = child OR inhdetachpending);
     UPDATE pg_attribute SET attinhcount = 0, attislocal = true WHERE attrelid = child AND attinhcount > 0;
     UPDATE ONLY pg_constraint SET coninhcount = 0, conislocal = true WHERE conrelid = child AND coninhcount > 0;
     DELETE FROM ONLY pg_depend WHERE classid = 'pg_class'::regclass AND objid = child AND refclassid = classid AND refobjid = parent AND deptype = 'a';
@@ -26,7 +40,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.release_partition(parent oid, child oid, lock_mode text) RETURNS oid LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('LOCK ONLY %s, ONLY %s IN %s MODE', parent::regclass, child::regclass, lock_mode);
-    DELETE FROM slipstream.retained_partition WHERE parent_oid = parent;
+    DELETE FROM slipstream.retained_partition WHERE child_oid = child;
     DELETE FROM pg_inherits WHERE inhrelid = child AND inhdetachpending;
     UPDATE pg_class SET relpartbound = CASE WHEN oid = parent THEN relpartbound END WHERE oid IN (parent, child);
     RETURN parent;
