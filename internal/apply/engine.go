@@ -87,6 +87,8 @@ type Config struct {
 	ReplayEnd change.Position
 	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
 	InterruptReader func(SessionID) bool
+	// RepeatReader, if set, does so only for a reader that needs no grace time, because its query will run again.
+	RepeatReader func(SessionID) bool
 	// GraceTime is how long readers may block committed work, up to change.DefaultGraceTime, which is also its default.
 	// ListLongGraceTimes, if set, returns the readers that may do so for longer. Only the deferred queue waits for those.
 	GraceTime          time.Duration

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 )
 
@@ -16,6 +17,18 @@ import (
 // getGracePeriods returns half of the leader's grace time, in periods of the monitor. The monitor can poll for as long before it finds a reader.
 func (e *Engine) getGracePeriods() int {
 	return int(min(cmp.Or(e.config.GraceTime, change.DefaultGraceTime), change.DefaultGraceTime) / 2 / monitorPeriod)
+}
+
+// repeatBlockingReaders runs in the periods of the leader's wait that precede resolveLockWaits.
+func (e *Engine) repeatBlockingReaders(ctx context.Context, sequence uint64, epoch stream.Epoch) error {
+	if predictor, canPredict := e.config.Store.(BlockerPredictor); !canPredict || e.config.RepeatReader == nil || !predictor.IsChangingSchema() {
+		return nil
+	}
+	lockWaits, err := e.config.Store.ListLockWaits(ctx)
+	for _, holder := range e.yieldBlockingWorkers(sequence, epoch, lockWaits) {
+		e.config.RepeatReader(holder)
+	}
+	return err
 }
 
 // hasSparedBlocker reports whether a reader with a long grace time holds a lock that the transaction will need.

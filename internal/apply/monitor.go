@@ -22,6 +22,8 @@ const (
 type BlockerPredictor interface {
 	// TakeUpcomingBlockers returns the sessions that hold such a lock, at most once for each call that applies schema changes. The monitor alone calls it.
 	TakeUpcomingBlockers(ctx context.Context) ([]SessionID, error)
+	// IsChangingSchema reports whether such a call is running, and its blockers have not been taken.
+	IsChangingSchema() bool
 }
 
 // lockObservations are the monitor's latest results. Engine.mutex guards them.
@@ -72,6 +74,10 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		if mustPoll {
 			if err := e.resolveLockWaits(ctx, observedSequence, epoch, blockPeriods); err != nil {
 				return fmt.Errorf("resolve lock waits: %w", err)
+			}
+		} else if waitPeriods > 0 {
+			if err := e.repeatBlockingReaders(ctx, observedSequence, epoch); err != nil {
+				return fmt.Errorf("find the readers that block a schema change: %w", err)
 			}
 		}
 		if err := e.resolveDeferredLockWaits(ctx, &deferredWait); err != nil {
@@ -154,6 +160,9 @@ func (e *Engine) endForeignBlockers(ctx context.Context, holders []SessionID, bl
 	}
 	blockPeriods.total++
 	for _, holder := range holders {
+		if repeat := e.config.RepeatReader; repeat != nil && repeat(holder) {
+			continue
+		}
 		// Readers share one grace time, however many tables the commit locks.
 		if interrupt := e.config.InterruptReader; interrupt != nil && blockPeriods.total >= e.getGracePeriods() && interrupt(holder) {
 			continue

@@ -16,6 +16,9 @@ const (
 	starvedGraceTime        = 3 * time.Second
 )
 
+// repeatableGraceTime is the age from which a query that can run again is not worth waiting for. All tables can be waiting.
+const repeatableGraceTime = 50 * time.Millisecond
+
 // conflictHistory holds the conflicts of a transaction's first query. Each wait for one cause is limited. Their number and
 // the time that the query runs in between are not, except by Config.MaxSnapshotAge.
 type conflictHistory struct {
@@ -113,4 +116,18 @@ func (s *Server) ListLongGraceTimes() map[uint32]time.Duration {
 		}
 	}
 	return graceTimes
+}
+
+// RepeatReader is InterruptReader for a query that will run again, and so needs no grace time. It does nothing for any other.
+func (s *Server) RepeatReader(processID uint32) (isInterrupted bool) {
+	reader := s.findSession(processID)
+	if reader == nil || s.config.Publisher.GetGraceTime() > change.DefaultGraceTime {
+		return false
+	}
+	blocking := reader.block.Load()
+	if isInterrupted = blocking.getLease() != nil && !blocking.isStarved && time.Since(blocking.startedAt) >= repeatableGraceTime &&
+		reader.isExecuting.Load() && reader.attempt.isRepeatable.Load(); isInterrupted {
+		blocking.Interrupt(snapshot.ErrConflict)
+	}
+	return isInterrupted
 }

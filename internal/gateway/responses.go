@@ -37,8 +37,9 @@ func (s *session) drain() bool {
 func (s *session) exchangeRequests() {
 	b := &s.backend
 	s.exchangeCount.Add(1)
-	s.isExecuting.Store(true)
 	s.recordAttempt()
+	s.attempt.publishState()
+	s.isExecuting.Store(true)
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}

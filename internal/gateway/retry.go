@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
@@ -29,6 +30,8 @@ const (
 type readAttempt struct {
 	state    attemptState
 	conflict conflict
+	// isRepeatable tells other goroutines, during an exchange, whether state is attemptSent or attemptRepeatable.
+	isRepeatable atomic.Bool
 	// failedRequirements belongs to the statement that caused conflictRequirement.
 	failedRequirements *queryRequirements
 	prologue           []command
@@ -50,6 +53,13 @@ func (a *readAttempt) begin(b *backend, prologue []command) {
 func (a *readAttempt) endRepeatability() {
 	if a.state == attemptRepeatable {
 		a.state = attemptFinal
+		a.publishState()
+	}
+}
+
+func (a *readAttempt) publishState() {
+	if isRepeatable := a.state == attemptSent || a.state == attemptRepeatable; a.isRepeatable.Load() != isRepeatable {
+		a.isRepeatable.Store(isRepeatable)
 	}
 }
 

@@ -27,7 +27,11 @@ func TestLockHolderStartsAgainUnlessItHasSentARow(t *testing.T) {
 	later.send(&pgproto3.Parse{Name: "named", Query: sleepUnlessChanged}, &pgproto3.Bind{PreparedStatement: "named"}, &pgproto3.Execute{}, &pgproto3.Sync{})
 	r.waitUntilRunning(later)
 
-	if !r.server.InterruptReader(answered.conn.PID()) || !r.server.InterruptReader(earlier.conn.PID()) || !r.server.InterruptReader(later.conn.PID()) || r.server.InterruptReader(r.admin.PgConn().PID()) {
+	pgtest.WaitUntil(t, "the first query is old enough to be repeated at once", func() bool { return r.server.RepeatReader(earlier.conn.PID()) })
+	if r.server.RepeatReader(answered.conn.PID()) {
+		t.Error("RepeatReader has interrupted a query that cannot run again")
+	}
+	if !r.server.InterruptReader(answered.conn.PID()) || !r.server.InterruptReader(later.conn.PID()) || r.server.InterruptReader(r.admin.PgConn().PID()) {
 		t.Error("InterruptReader must report true for exactly the clients' backends")
 	}
 	r.exec("TRUNCATE counter; INSERT INTO counter VALUES (2)")

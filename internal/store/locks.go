@@ -58,6 +58,9 @@ func (s *Store) TakeUpcomingBlockers(ctx context.Context) ([]apply.SessionID, er
 	return listBlockers(ctx, s.control, *payloads, nil)
 }
 
+// IsChangingSchema implements apply.BlockerPredictor.
+func (s *Store) IsChangingSchema() bool { return s.runningSchemaChanges.Load() != nil }
+
 // ListBlockers implements apply.DeferralStore.
 func (s *Store) ListBlockers(ctx context.Context, reader apply.Session, payloads [][]byte, tables []change.TableID) ([]apply.SessionID, error) {
 	return listBlockers(ctx, reader.(*session).conn, payloads, tables)
