@@ -63,18 +63,25 @@ CREATE OR REPLACE FUNCTION slipstream.hash_text(content text) RETURNS text LANGU
     SELECT left(encode(sha256(slipstream.get_text_bytes(content)), 'hex'), 32)
 $$;
 
+-- The end of a subtransaction visits each relation and file that its transaction has created, so this begins one only if the ID can be unassigned.
 CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    base bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+    base constant bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+    full_xid constant bigint := base + ((short_xid::text::bigint - base + 2147483648) & 4294967295) - 2147483648;
 BEGIN
-    RETURN pg_xact_status((base + ((short_xid::text::bigint - base + 2147483648) & 4294967295) - 2147483648)::text::xid8);
-EXCEPTION WHEN invalid_parameter_value THEN
-    RETURN NULL; -- A frozen row's xmin, or a multixact, can look like a future transaction.
+    IF full_xid BETWEEN 0 AND greatest(base - 1, pg_current_xact_id_if_assigned()::text::bigint) THEN
+        RETURN pg_xact_status(full_xid::text::xid8);
+    END IF;
+    BEGIN
+        RETURN pg_xact_status(full_xid::text::xid8);
+    EXCEPTION WHEN invalid_parameter_value THEN
+        RETURN NULL; -- A frozen row's xmin, or a multixact, can look like a future transaction.
+    END;
 END $$;
 
 -- Whether this transaction wrote a visible row: no other running transaction's rows are visible.
 CREATE OR REPLACE FUNCTION slipstream.is_own(row_xmin xid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN age(row_xmin) BETWEEN -134217728 AND 0
+    SELECT CASE WHEN row_xmin = pg_current_xact_id_if_assigned()::xid THEN true WHEN age(row_xmin) BETWEEN -134217728 AND 0
         THEN slipstream.get_xid_status(row_xmin) IS NOT DISTINCT FROM 'in progress' ELSE false END
 $$;
 

@@ -73,11 +73,13 @@ DECLARE
     released_tables oid[];
     busy_table regclass;
 BEGIN
-    BEGIN
-        PERFORM slipstream.update_nesting_level(-1) WHERE tg_event = 'ddl_command_end';
-    EXCEPTION WHEN OTHERS THEN
-        NULL; -- guard_installation reports the altered function.
-    END;
+    IF tg_event = 'ddl_command_end' THEN
+        BEGIN
+            PERFORM slipstream.update_nesting_level(-1);
+        EXCEPTION WHEN OTHERS THEN
+            NULL; -- guard_installation reports the altered function.
+        END;
+    END IF;
     IF current_setting('slipstream.is_scan', true) = 'on' AND session_user = current_user THEN
         RETURN; -- A scan rolls back its temporary objects.
     END IF;
@@ -86,7 +88,7 @@ BEGIN
             RETURN; -- The outer command's description follows.
         END IF;
     END IF;
-    IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
+    IF tg_event <> 'table_rewrite' AND current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
         BEGIN
             PERFORM slipstream.guard_installation(tg_event, tg_tag);
             IF tg_event = 'ddl_command_end' AND tg_tag IN ('CREATE PUBLICATION', 'ALTER PUBLICATION') THEN
@@ -110,10 +112,14 @@ BEGIN
                 RETURN;
             END IF;
         END IF;
-        PERFORM slipstream.publish_first_command(tg_event, tg_tag);
+        PERFORM slipstream.publish_first_command(tg_event, tg_tag) WHERE tg_event <> 'table_rewrite';
         SELECT * INTO snapshot, entries, relations, types, rechecked_tables, excluded_tables
         FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
             AS result(snapshot pg_snapshot, entries jsonb[], relations oid[], types oid[], rechecked_tables oid[], excluded_tables oid[]);
+        IF tg_event = 'table_rewrite' THEN -- It fires for each partition.
+            PERFORM slipstream.emit_payload(snapshot, entries);
+            RETURN;
+        END IF;
         PERFORM slipstream.set_published(oid, false) FROM unnest(excluded_tables) oid;
         whole_relations := relations;
         IF tg_tag = 'ALTER TABLE' AND cardinality(relations) > 2 THEN
@@ -149,8 +155,8 @@ BEGIN
         END IF;
         PERFORM slipstream.emit_payload(snapshot, slipstream.complete_entries(ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit')));
         -- These must hold at the commit, so their snapshot includes every transaction.
-        PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:',
-            slipstream.complete_entries(ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit')));
+        PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', slipstream.complete_entries(array_agg(entry)))
+        FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit' HAVING count(*) > 0;
         IF exclusive_views <> '{}' THEN
             PERFORM slipstream.log_deleted_rows(exclusive_views[1]);
         END IF;
