@@ -156,7 +156,8 @@ func (e *Engine) mayDefer(position change.Position) bool {
 
 // needsDeferral reports whether a transaction that changes the catalog would keep the leader for too long, alone or as part of a series.
 func (e *Engine) needsDeferral(outline commitOutline) bool {
-	isInSeries := e.round.catalogCommitCount >= minSeriesCommits && e.round.schemaWork > e.config.MaxSchemaWork
+	roundWork := e.round.schemaWork + time.Duration(e.round.catalogCommitCount)*outline.work
+	isInSeries := e.round.catalogCommitCount >= minSeriesCommits && roundWork > e.config.MaxSchemaWork
 	return e.deferral != nil || outline.work > e.config.MaxSchemaWork || isInSeries || outline.isBlocked
 }
 

@@ -2,22 +2,21 @@ package schema
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func TestCommandDescribesOnlyItsOwnRows(t *testing.T) {
 	t.Parallel()
 	const commandCount = 10
-	p := startPair(t, "CREATE TABLE wide (id int PRIMARY KEY); CREATE TYPE mood AS ENUM ()")
+	p := startPair(t, "CREATE TABLE wide (id int PRIMARY KEY); CREATE TYPE mood AS ENUM (); CREATE TYPE leg AS ()")
 	for _, testCase := range []struct{ class, template string }{
 		{"column", "ALTER TABLE wide ADD column_# int"},
 		{"column", "ALTER TABLE wide ADD required_# int NOT NULL DEFAULT #"},
 		{"column", "DO $$ BEGIN ALTER TABLE wide ADD nested_# int; EXCEPTION WHEN duplicate_column THEN NULL; END $$"},
 		{"column", "GRANT SELECT (column_#) ON wide TO PUBLIC"},
+		{"column", "ALTER TYPE leg ADD ATTRIBUTE attribute_# int"},
 		{"label", "ALTER TYPE mood ADD VALUE '#'"},
 		{"function", "CREATE FUNCTION get_#() RETURNS int RETURN #; REVOKE ALL ON FUNCTION get_# FROM PUBLIC"},
 		{"index", "CREATE TABLE IF NOT EXISTS indexed (id int PRIMARY KEY); ALTER TABLE indexed ADD column_# int; CREATE INDEX ON indexed (abs(column_#))"},
@@ -52,19 +51,4 @@ func TestCommandDescribesOnlyItsOwnRows(t *testing.T) {
 			RETURN true; END $$;
 		ALTER TABLE item ADD third int DEFAULT 3, ADD CONSTRAINT forging CHECK (forge_marker()); ALTER TABLE wide ALTER hidden DROP DEFAULT`)
 	p.checkMatch()
-}
-
-func TestEachAddedAttributeIsDescribedOnce(t *testing.T) {
-	t.Parallel()
-	const commandCount = 10
-	p := startPair(t, "CREATE TYPE wide AS ()")
-	p.must(p.replayLog())
-	p.payloads = nil
-	p.exec(repeatSQL(commandCount, "ALTER TYPE wide ADD ATTRIBUTE attribute_# int"))
-	p.must(p.replayLog())
-	var err error
-	if count := bytes.Count(bytes.Join(p.payloads, nil), []byte(`"class": "column"`)); count > 2*commandCount {
-		err = fmt.Errorf("%d commands described %d attributes", commandCount, count)
-	}
-	testsupport.ExpectKnownIssue(t, "Mass DDL delays all reads", `described \d+ attributes`, err)
 }

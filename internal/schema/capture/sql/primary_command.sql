@@ -82,7 +82,7 @@ DECLARE
     call_depth integer;
     first_command bigint;
 BEGIN
-    IF tag IN ('ALTER TABLE', 'GRANT', 'REVOKE') AND marker <> '' THEN
+    IF tag IN ('ALTER TABLE', 'ALTER TYPE', 'GRANT', 'REVOKE') AND marker <> '' THEN
         call_depth := slipstream.measure_call_depth();
         SELECT cmin::text::bigint INTO first_command FROM slipstream.deferred_table
         WHERE ctid = marker::tid AND oid = call_depth::oid AND xmax = '0' AND slipstream.is_own(xmin);
@@ -93,10 +93,6 @@ BEGIN
     ELSIF tag = 'CREATE INDEX' AND event = 'ddl_command_end' THEN
         SELECT min(cmin::text::bigint) INTO first_command FROM pg_attribute
         WHERE attrelid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands())) AND xmax = '0' AND slipstream.is_own(xmin);
-    ELSIF tag = 'ALTER TYPE' AND event = 'ddl_command_end' THEN -- It writes one label, after it has perhaps renumbered the others.
-        SELECT cmin::text::bigint - 1 INTO first_command FROM (SELECT xmin, cmin FROM pg_enum
-            WHERE enumtypid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands())) AND xmax = '0' ORDER BY cmin::text::bigint DESC OFFSET 0) label
-        WHERE slipstream.is_own(xmin) LIMIT 1;
     END IF;
     -- Such an event trigger can run a command while the rows of an outer one are still undescribed.
     IF first_command IS NOT NULL AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT starts_with(evtname, '0_slipstream_')

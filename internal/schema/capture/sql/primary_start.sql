@@ -139,6 +139,8 @@ BEGIN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{CREATE TRIGGER,CREATE PUBLICATION}') THEN
         PERFORM slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
+    ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER TYPE' THEN
+        PERFORM slipstream.mark_command_start(0);
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' THEN
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach(), slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
