@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
@@ -525,7 +526,7 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 		if column.Default == "" {
 			continue
 		}
-		if _, err := r.attempt(ctx, func() error {
+		if _, err := choose(slices.ContainsFunc(column.Bindings, isUserCode), r.attempt, r.attemptCreation)(ctx, func() error {
 			return r.runWithResolution(ctx, column.Bindings, func() error {
 				if err := r.execDeparsed(ctx, "%s SET DEFAULT %s", prefix, column.Default); err != nil {
 					return err
@@ -537,6 +538,10 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 		}
 	}
 	return nil
+}
+
+func isUserCode(b description.Binding) bool {
+	return b.OID >= change.FirstUserOID && (b.Class == description.ClassFunction || b.Class == description.ClassOperator)
 }
 
 // checkDefault follows SET DEFAULT, which evaluates nothing.

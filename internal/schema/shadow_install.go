@@ -33,8 +33,8 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 			return err
 		}
 	}
-	if action.ReplacesRows || action.LacksRows {
-		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d) WHERE %t", i.table.StoreOID, i.table.State == tablestate.Ready); err != nil {
+	if (action.ReplacesRows || action.LacksRows) && i.table.State == tablestate.Ready {
+		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d)", i.table.StoreOID); err != nil {
 			return err
 		}
 	}
@@ -87,14 +87,16 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	// The rows can precede a concurrent change of a label, a row type or a text search object that all descriptions of their transaction follow.
-	return pgclient.QueryValue[bool](ctx, i.conn, `WITH contained AS (SELECT oid FROM slipstream.list_contained_types($1)) SELECT NOT EXISTS (
+	// Each table that has had a column added or altered has a typeWriter, so the search for those needs a reason.
+	return pgclient.QueryValue[bool](ctx, i.conn, `WITH contained AS (SELECT * FROM slipstream.list_contained_types($1)) SELECT NOT EXISTS (
 		SELECT FROM slipstream.object label JOIN slipstream.object enum ON enum.class = 'type' AND enum.oid = label.parent
-		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (TABLE contained)
-	) AND NOT EXISTS (
+		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (SELECT oid FROM contained)
+	) AND CASE WHEN (NOT $3 OR NOT EXISTS (SELECT FROM contained WHERE typtype = 'c'))
+		AND ($2 OR NOT EXISTS (SELECT FROM `+storedExpressionsSQL+` WHERE adrelid = $1)) THEN true ELSE NOT EXISTS (
 		SELECT FROM slipstream.object WHERE `+typeWriterSQL+` > 0 AND CASE class
 			WHEN 'relation' THEN $3 AND store_oid = ANY (ARRAY(SELECT typrelid FROM pg_type JOIN contained USING (oid)))
 			ELSE NOT $2 AND EXISTS (SELECT FROM `+storedExpressionsSQL+`
-				WHERE adrelid = $1 AND slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users(ARRAY[store_oid]))) END)`,
+				WHERE adrelid = $1 AND slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users(ARRAY[store_oid]))) END) END`,
 		i.table.StoreOID, i.action.IsLoad && !i.action.LacksRows, // The shadow table of a load has the primary's generated values.
 		i.action.IsLoad && !i.action.HasCheckedRowTypes) // object_typechange.go covers the rows of a table that is already described.
 }
