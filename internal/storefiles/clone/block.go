@@ -30,8 +30,8 @@ var getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(blockBytes), zstd.WithDecoderConcurrency(maxEncoderCount))
 })
 
-// sendBlock answers a read. The content follows the response unless the receiver has it.
-func (l *link) sendBlock(received request, content []byte, removedPaths []string) error {
+// sendBlock answers a read that has arrived at requestTime. The content follows the response unless the receiver has it.
+func (l *link) sendBlock(received request, requestTime time.Time, content []byte, removedPaths []string) error {
 	answer := response{Hash: xxh3.Hash128(content), RemovedPaths: removedPaths}
 	if answer.Hash == received.Hash {
 		content = nil
@@ -46,6 +46,7 @@ func (l *link) sendBlock(received request, content []byte, removedPaths []string
 		}
 		answer.CompressionTime = time.Since(startTime)
 	}
+	answer.SourceTime = time.Since(requestTime)
 	err := l.send(answer, sessionTimeout)
 	for part := range slices.Chunk(content, partBytes) {
 		if err == nil {
@@ -56,8 +57,8 @@ func (l *link) sendBlock(received request, content []byte, removedPaths []string
 	return err
 }
 
-// receiveBlock follows a call of read, and tells l.compression what the block has cost. Its error is a *refusal.
-func (l *link) receiveBlock(content []byte, answer response) error {
+// receiveBlock follows a call of read at requestTime, and tells l.compression what the block has cost. Its error is a *refusal.
+func (l *link) receiveBlock(content []byte, answer response, requestTime time.Time) error {
 	sent := content
 	if answer.CompressedBytes < 0 || answer.CompressedBytes > len(content) {
 		return newRefusal(refusedForGood, "a block of %d bytes has the compressed size %d", len(content), answer.CompressedBytes)
@@ -65,14 +66,13 @@ func (l *link) receiveBlock(content []byte, answer response) error {
 		l.compressed = slices.Grow(l.compressed[:0], answer.CompressedBytes)[:answer.CompressedBytes]
 		sent = l.compressed
 	}
-	startTime := time.Now()
 	for part := range slices.Chunk(sent, partBytes) {
 		_ = l.conn.SetReadDeadline(time.Now().Add(silenceTimeout))
 		if _, err := io.ReadFull(l.reader, part); err != nil {
 			return newRefusal(refusedForNow, "receive a block: %v", err)
 		}
 	}
-	l.compression.addBlock(len(content), len(sent), answer.CompressionTime, time.Since(startTime))
+	l.compression.addBlock(len(content), len(sent), answer.CompressionTime, max(0, time.Since(requestTime)-answer.SourceTime-l.roundTrip))
 	if answer.CompressedBytes > 0 {
 		if err := decompressBlock(sent, content); err != nil {
 			return newRefusal(refusedForNow, "decompress a block: %v", err)
@@ -99,7 +99,7 @@ func decompressBlock(compressed, content []byte) error {
 }
 
 // compressionChoice decides for one stream whether compression saves more time on the network than it takes on the source.
-// Both times include waits: for the network's share, and for a free encoder. So the streams of a transfer balance the two.
+// Both times include waits: in the network's queues, and for a free encoder. So the streams of a transfer balance the two.
 type compressionChoice struct {
 	// networkNanoseconds is a moving average for each byte that was sent.
 	networkNanoseconds float64

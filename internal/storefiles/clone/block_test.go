@@ -30,17 +30,17 @@ func TestBlockIsCompressedOnlyIfAskedAndSmaller(t *testing.T) {
 		var group errgroup.Group
 		group.Go(func() error {
 			received, err := source.receiveRequest()
-			return errors.Join(err, source.sendBlock(received, test.content, nil))
+			return errors.Join(err, source.sendBlock(received, time.Now(), test.content, nil))
 		})
 		answer, err := receiver.call(request{Operation: read, PrefersCompression: test.prefersCompression})
 		content := bytes.Repeat([]byte{1}, len(test.content))
-		testsupport.RequireNoError(t, errors.Join(err, receiver.receiveBlock(content, answer), group.Wait()))
+		testsupport.RequireNoError(t, errors.Join(err, receiver.receiveBlock(content, answer, time.Now()), group.Wait()))
 		if !bytes.Equal(content, test.content) || (answer.CompressedBytes > 0) != test.isCompressed {
 			t.Errorf("block %d has the compressed size %d, or other content", index, answer.CompressedBytes)
 		}
 	}
 	for _, size := range []int{-1, 11} {
-		if err := receiver.receiveBlock(make([]byte, 10), response{CompressedBytes: size}); err == nil || asRefusal(err).Code != refusedForGood {
+		if err := receiver.receiveBlock(make([]byte, 10), response{CompressedBytes: size}, time.Now()); err == nil || asRefusal(err).Code != refusedForGood {
 			t.Errorf("the compressed size %d of 10 bytes gave %v", size, err)
 		}
 	}

@@ -72,9 +72,9 @@ type response struct {
 	Hash        xxh3.Uint128
 	// RemovedPaths are the files of a block that no longer exist.
 	RemovedPaths []string
-	// CompressedBytes is zero for a block that is sent as it is. CompressionTime includes the wait for an encoder.
-	CompressedBytes int
-	CompressionTime time.Duration
+	// CompressedBytes is zero for a block that is sent as it is. CompressionTime includes the wait for an encoder, and is part of SourceTime.
+	CompressedBytes             int
+	CompressionTime, SourceTime time.Duration
 }
 
 // refusalCode classifies a refusal by what the receiver does next.
@@ -148,7 +148,7 @@ type link struct {
 	decoder *gob.Decoder
 	// compressed is the buffer for the latest block.
 	compressed []byte
-	// These are the receiver's. roundTrip is from the handshake.
+	// These are the receiver's. roundTrip is from a handshake.
 	compression compressionChoice
 	roundTrip   time.Duration
 }

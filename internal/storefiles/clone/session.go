@@ -260,6 +260,7 @@ func (s *session) serveBlocks(stream *link, next request) error {
 		if err := validateExtents(next.Extents, blockBytes); err != nil {
 			return err
 		}
+		requestTime := time.Now()
 		s.waitWhileLagging()
 		content := buffer[:image.SumSizes(next.Extents)]
 		var removedPaths []string
@@ -267,7 +268,7 @@ func (s *session) serveBlocks(stream *link, next request) error {
 			return err
 		}
 		crashpoint.Pass(crashpoint.MidCloneSource)
-		err = stream.sendBlock(next, content, removedPaths)
+		err = stream.sendBlock(next, requestTime, content, removedPaths)
 		if next = (request{}); err == nil {
 			_ = stream.conn.SetReadDeadline(time.Time{}) // The session's end interrupts the wait.
 			err = stream.decoder.Decode(&next)

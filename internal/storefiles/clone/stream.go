@@ -59,7 +59,8 @@ func (t *streamGroup) start(ctx context.Context) {
 func (t *streamGroup) addStreamIfIdle(ctx context.Context, stream *link, blockTime time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.roundTrip = min(t.roundTrip, stream.roundTrip); t.streamCount < maxStreamCount && t.roundTrip > max(minLongRoundTrip, blockTime/maxIdleShareDivisor) {
+	t.roundTrip = min(t.roundTrip, stream.roundTrip) // A later handshake can have waited behind blocks.
+	if stream.roundTrip = t.roundTrip; t.streamCount < maxStreamCount && t.roundTrip > max(minLongRoundTrip, blockTime/maxIdleShareDivisor) {
 		t.addStream(ctx)
 	}
 }
@@ -97,10 +98,11 @@ func (t *transfer) fetchBlock(ctx context.Context, stream *link, extents []image
 		sent.Hash = xxh3.Hash128(content)
 	}
 	for attempt := 1; ; attempt++ {
+		requestTime := time.Now()
 		answer, err := stream.call(sent)
 		isReceived := err == nil && answer.Hash != sent.Hash
 		if isReceived {
-			err = stream.receiveBlock(content, answer)
+			err = stream.receiveBlock(content, answer, requestTime)
 			t.updateStatus(func() { t.receivedBytes += int64(len(content)) })
 		}
 		if err != nil {
