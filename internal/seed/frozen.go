@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/seed/heap"
 	"slipstream/internal/seed/scan"
 )
@@ -40,6 +41,18 @@ func (t *tableLoad) copyFrozenRows(ctx context.Context, input io.Reader, target 
 	return t.frozen.CopyRows(ctx, input, strings.TrimPrefix(target, t.QualifiedName()), scan.FormatCopyOptions(isBinary))
 }
 
+// handleFrozenFailure restarts a table without its heap.Writer if err needs one of copyRange's treatments, which write or truncate the table.
+func (l *loader) handleFrozenFailure(table *tableLoad, err error) error {
+	if !pgclient.IsRowFailure(err) && !pgclient.IsOversizedRow(err) && !errors.As(err, &inexactRangeError{}) &&
+		!errors.Is(err, heap.ErrUnsupported) && !errors.Is(err, scan.ErrTableUnreadable) {
+		return err
+	}
+	l.config.Logger.Info("a table is copied again, through the store's WAL", "table", table.FormatName(), "reason", err)
+	table.hasRejectedRange.Store(true)
+	table.needsRetry.Store(true)
+	return nil
+}
+
 // finishFiles follows the table's last range, and precedes every read of it.
 func (t *tableLoad) finishFiles(ctx context.Context, store *pgx.Conn) error {
 	if t.frozen == nil {
@@ -50,8 +63,16 @@ func (t *tableLoad) finishFiles(ctx context.Context, store *pgx.Conn) error {
 	return nil
 }
 
+// dropTemporaryTablesSQL drops those that a crash has left. They would block changes to the types of their columns.
+const dropTemporaryTablesSQL = `DO $$ BEGIN
+	EXECUTE (SELECT coalesce('DROP TABLE ' || string_agg(oid::regclass::text, ', '), '') FROM pg_class WHERE relpersistence = 't' AND relkind = 'r');
+END $$`
+
 // restoreFiles follows a start of the store, and gives each table the length that its record names.
 func restoreFiles(ctx context.Context, store *pgx.Conn, directory string) error {
+	if _, err := store.Exec(ctx, dropTemporaryTablesSQL); err != nil {
+		return fmt.Errorf("drop the temporary tables of an interrupted seed: %w", err)
+	}
 	records, err := loadRecords(ctx, store)
 	for _, record := range records {
 		if err = heap.Restore(directory, record.FileEnds); errors.Is(err, heap.ErrFilesLost) {

@@ -527,11 +527,8 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.As(err, &inexactRangeError{}) || errors.Is(err, heap.ErrUnsupported)) {
-		l.config.Logger.Info("a table is copied again, through the store's WAL", "table", table.FormatName(), "reason", err)
-		task.table.hasRejectedRange.Store(true)
-		task.table.needsRetry.Store(true)
-		return nil
+	if task.table.frozen != nil {
+		return l.handleFrozenFailure(task.table, err)
 	}
 	if pgclient.IsOversizedRow(err) {
 		err = l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) {

@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -13,8 +14,8 @@ const (
 	// Concurrent index builds share one scan of their table, so even a machine with fewer cores runs minStepCount of them together.
 	minStepCount, maxStepCount = 4, 8
 	coresPerStep               = 4
-	// maxSortWorkers is the most that help one index build, whose final merge is serial.
-	maxSortWorkers = 8
+	// maxSortWorkers is the most that help one index build, whose final merge is serial. A live store needs the others for its readers.
+	maxSortWorkers, maxLiveSortWorkers = 8, 4
 	// The sorts of all index builds have this share of the memory, within the bounds for each.
 	sortMemoryDivisor                  = 8
 	minSortMebibytes, maxSortMebibytes = 64, 1024
@@ -34,10 +35,10 @@ func countConcurrentSteps() int {
 }
 
 // formatIndexSettings returns the statements that size a session's index builds to the machine.
-func formatIndexSettings() string {
+func (c *Config) formatIndexSettings() string {
 	sortMebibytes := postgres.GetMemoryBytes() >> 20 / int64(sortMemoryDivisor*countConcurrentSteps())
 	return fmt.Sprintf("SET maintenance_work_mem = '%dMB'; SET max_parallel_maintenance_workers = %d",
-		min(max(sortMebibytes, minSortMebibytes), maxSortMebibytes), min(scheduling.GetCount()-1, maxSortWorkers))
+		min(max(sortMebibytes, minSortMebibytes), maxSortMebibytes), min(scheduling.GetCount()-1, cmp.Or(c.maxSortWorkers, maxSortWorkers)))
 }
 
 // ListServerSettings returns the store's parameters with which Run writes each page only once, and its index builds can use all cores.

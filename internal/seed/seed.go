@@ -73,6 +73,9 @@ type Config struct {
 	// Progress and Logger are optional.
 	Progress *Progress
 	Logger   *slog.Logger
+
+	// maxSortWorkers, if set, replaces the constant.
+	maxSortWorkers int
 }
 
 func (c *Config) setDefaults() {
@@ -427,7 +430,7 @@ func connectStore(ctx context.Context, config Config, database string) (*pgx.Con
 	if err != nil {
 		return nil, fmt.Errorf("connect to database %q of the store: %w", database, err)
 	}
-	if _, err := store.Exec(ctx, storeSettingsSQL+formatIndexSettings()); err != nil {
+	if _, err := store.Exec(ctx, storeSettingsSQL+config.formatIndexSettings()); err != nil {
 		primary.Close(store)
 		return nil, fmt.Errorf("configure a store session: %w", err)
 	}

@@ -33,6 +33,7 @@ type TableCopy struct {
 // which has to wait for the writers of the tables.
 func BeginTableCopy(ctx context.Context, config Config, database string, tables []tablestate.Table, prefersPrimary bool) (*TableCopy, error) {
 	config.setDefaults()
+	config.maxSortWorkers = maxLiveSortWorkers
 	records := map[change.TableID]copyRecord{}
 	if err := useStore(ctx, config, database, func(store *pgx.Conn) error {
 		if _, err := store.Exec(ctx, `DELETE FROM slipstream.copy_progress p WHERE stage <> 'waiting'

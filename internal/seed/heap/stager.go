@@ -27,7 +27,7 @@ const (
 	chunkPageCount = 64
 )
 
-// stagingSQL returns the statements that create stagingTable for table $1, or NULL if no other table can compute its rows. A dropped or virtual
+// stagingSQL returns the statements that create stagingTable for table $1, or no row if the table is unsupported. A dropped or virtual
 // column is null in each row. Only generated columns have type modifiers, which COPY would apply to values that the source has stored without them.
 const stagingSQL = `
 SELECT format('CREATE TABLE ` + stagingTable + ` (%s) USING heap WITH (%s) ON COMMIT DELETE ROWS;', concat_ws(', ', (
@@ -41,6 +41,7 @@ SELECT format('CREATE TABLE ` + stagingTable + ` (%s) USING heap WITH (%s) ON CO
 	|| format('UPDATE pg_attribute s SET attstorage = t.attstorage, attcompression = t.attcompression FROM pg_attribute t
 		WHERE s.attrelid = %L::regclass AND t.attrelid = %s AND s.attnum = t.attnum AND (s.attlen, t.attlen) = (-1, -1);', '` + stagingTable + `', c.oid)
 FROM pg_class c WHERE oid = $1 AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
+	AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid)
 	AND NOT EXISTS (SELECT FROM pg_attrdef WHERE adrelid = c.oid AND strpos(adbin::text, ':varattno -') > 0)`
 
 // stager is a session with a temporary table that has the layout of a Writer's.
@@ -72,7 +73,7 @@ func (w *Writer) openStager(ctx context.Context) (_ *stager, err error) {
 func (s *stager) createTables(ctx context.Context, config Config) error {
 	statements, err := pgclient.QueryValue[string](ctx, s.conn, stagingSQL, config.TableOID)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return fmt.Errorf("%w: it has another access method than heap, or a column that depends on tableoid", ErrUnsupported)
+		return fmt.Errorf("%w: it has an index, another access method than heap, or a column that depends on tableoid", ErrUnsupported)
 	} else if err != nil {
 		return err
 	}

@@ -128,8 +128,12 @@ func (w *Writer) Finish(ctx context.Context, conn *pgx.Conn) error {
 	for index := 0; index < len(ends) && err == nil; index++ {
 		err = w.forks[index].writeVisibilityMap(ends[index].PageCount)
 	}
-	// Restore can have removed chunks that an earlier Finish has indexed.
-	if err == nil && len(ends) > 1 {
+	if err != nil || len(ends) == 1 {
+		return err
+	}
+	// Restore can have removed all chunks that an earlier Finish has indexed.
+	hasEntries, err := pgclient.QueryValue[bool](ctx, conn, "SELECT pg_indexes_size($1::oid) > $2", w.layout.toastOID, pageBytes)
+	if err == nil && (hasEntries || ends[1].PageCount > 0) {
 		_, err = conn.Exec(ctx, "REINDEX TABLE "+w.config.TableName)
 	}
 	return err

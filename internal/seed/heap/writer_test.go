@@ -163,7 +163,10 @@ func TestWriter(t *testing.T) {
 	})
 
 	run("unsupported tables", func(f fixture) {
-		pgtest.Exec(f, conn, "CREATE TABLE located (id int, home oid GENERATED ALWAYS AS (tableoid) STORED); CREATE TABLE narrow (code varchar(3))")
+		pgtest.Exec(f, conn, "CREATE TABLE located (id int, home oid GENERATED ALWAYS AS (tableoid) STORED); CREATE TABLE narrow (code varchar(3)); CREATE TABLE indexed (id int PRIMARY KEY)")
+		if err := f.copyQueries(f.openWriter("indexed"), "", "SELECT 1"); !errors.Is(err, ErrUnsupported) {
+			f.Errorf("a table with an index gave %v", err)
+		}
 		if err := f.copyQueries(f.openWriter("located"), "(id)", "SELECT 1"); !errors.Is(err, ErrUnsupported) {
 			f.Errorf("a column that depends on tableoid gave %v", err)
 		}
