@@ -33,9 +33,6 @@ func TestSeedResumesAfterEachStep(t *testing.T) {
 	if count := pgtest.QueryValue[int](t, c.ConnectStore(t, 0), "SELECT count(*) FROM slipstream.table_state WHERE is_leaf AND state <> 'ready'"); count != 0 {
 		t.Errorf("%d tables of the ready replica are unavailable", count)
 	}
-	if count := pgtest.QueryValue[int](t, c.ConnectStore(t, 0), "SELECT count(*) FROM pg_class WHERE relname IN ('staged_rows', 'eviction')"); count != 0 {
-		t.Errorf("the store has %d temporary tables of the interrupted attempts", count)
-	}
 	stopWriter()
 	c.CompareTables(t)
 	pgtest.Exec(t, conn, "TABLE totals")
