@@ -189,9 +189,9 @@ type RelayStatus struct {
 
 // WALSenderStatus describes the process on the primary that runs pgoutput.
 type WALSenderStatus struct {
-	// IsSaturated is set if it is at least 1 s behind, and waits neither for WAL nor for the relay.
+	// IsSaturated is set if it is at least 1 s behind, and does not wait for WAL.
 	IsSaturated bool `json:"saturated"`
-	// Utilization is the share of the last 30 samples, one a second, in which it waited for neither.
+	// Utilization is the share of the last 30 samples, one a second, in which it did not wait for WAL.
 	Utilization float64 `json:"utilization"`
 	// BacklogBytes is the WAL that it has yet to decode.
 	BacklogBytes int64 `json:"backlog_bytes"`

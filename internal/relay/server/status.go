@@ -88,7 +88,8 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(phase, "checking the log and connecting to the source", "Wait.")
 	case delay > relay.SuspicionDelay && status.WALSender.IsSaturated:
 		explain(admin.RelayLagging, describeSaturation(status.WALSender),
-			"Use --source wal if the primary allows it. Otherwise write less, or divide large jobs into paced transactions. Another relay does not help.")
+			"Use --source wal if the primary allows it. Otherwise write less, or divide large jobs into paced transactions. "+
+				"If the wait event is always WalSenderWriteData, check the network and the relay's CPU and disk.")
 	case delay > relay.SuspicionDelay && heartbeatErr != nil:
 		explain(admin.RelayLagging, heartbeatErr, "Check that the relay can connect to the primary and write slipstream.heartbeat.")
 	case delay > relay.SuspicionDelay:
