@@ -94,12 +94,14 @@
 - [Keeping the log for the replicas that need it](relay/durable-holds.md)
 - [Heartbeats on a schedule](relay/heartbeat-schedule.md)
 - [Links between regions](relay/long-links.md)
+- [The relay's cost for a booking and for a subscriber](relay/relay-cost.md)
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
 - [Relay protocol: failover without flapping, and what counts as final](relay/relay-failover.md)
 - [Restarting a relay late in a large transaction](relay/relay-restart.md)
 - [Taking turns to seed](relay/seed-turns.md)
 - [What makes status fail, and what preflight predicts](relay/status-exit-code.md)
 - [Switchovers without a seed](relay/switchover.md)
+- [Telling when pgoutput's walsender is saturated](relay/walsender-saturation.md)
 
 ## Router
 

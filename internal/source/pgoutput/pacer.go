@@ -1,6 +1,7 @@
 package pgoutput
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -14,10 +15,16 @@ const (
 	pacedSegmentBytes  = 8 << 10
 	unpacedBufferBytes = 4 << 20
 
-	// messageInterval is a little less than the time in which a walsender can produce a message.
+	// messageInterval gives the longest pause, which suits a slow walsender.
 	messageInterval = 2500 * time.Nanosecond
 	minPause        = 500 * time.Microsecond
 	maxPause        = 3 * time.Millisecond
+
+	// The pause shrinks while fewer than maxLoneShare of the messages arrive in packets of their own. The sender's socket then always
+	// has a backlog, so the pause limits the rate.
+	maxLoneShare   = 0.1
+	pauseStep      = 0.85
+	minPauseFactor = 0.125
 
 	samplePeriod = 50 * time.Millisecond
 	// minPacedRate, in messages per second, is where the walsender's cost begins to matter.
@@ -33,12 +40,17 @@ const (
 // Pacing is on only for many small messages over a short TCP path. See journal/decisions/sources/pgoutput-reader.md.
 type pacer struct {
 	// conn is nil if the connection is never paced.
-	conn *net.TCPConn
-	// hasSmallBuffer is set one sample period before pause is. The kernel would drop packets that
-	// were sent into the earlier, larger window if they were not read at once.
-	hasSmallBuffer bool
+	conn           *net.TCPConn
+	hasSmallWindow bool
+	// earlierWindowBytes is what remains of the window that was offered before that. The buffer stays large until it has been read,
+	// because the kernel would drop those packets, and the sender would wait for its retransmission timer.
+	earlierWindowBytes int
 	// pause precedes each read.
 	pause time.Duration
+	// pauseFactor scales the result of choosePause.
+	pauseFactor float64
+	// segmentCount is the number of TCP segments that had arrived at sampleStart.
+	segmentCount uint32
 
 	sampleStart             time.Time
 	messageCount, byteCount int
@@ -46,7 +58,7 @@ type pacer struct {
 
 func newPacer(conn net.Conn) pacer {
 	tcp, _ := conn.(*net.TCPConn)
-	return pacer{conn: tcp, sampleStart: time.Now()}
+	return pacer{conn: tcp, pauseFactor: 1, sampleStart: time.Now()}
 }
 
 func (p *pacer) countMessage(size int) {
@@ -60,7 +72,14 @@ func (p *pacer) wait() {
 		return
 	}
 	if elapsed := time.Since(p.sampleStart); elapsed >= samplePeriod {
-		p.setPause(choosePause(p.messageCount, p.byteCount, elapsed, p.readRoundTrip()))
+		if info, err := p.readTCPInfo(); err != nil {
+			p.pause = 0
+		} else {
+			p.adaptPause(info.Data_segs_in-p.segmentCount, info.Advmss)
+			pause := choosePause(p.messageCount, p.byteCount, elapsed, time.Duration(info.Min_rtt)*time.Microsecond)
+			p.setPause(time.Duration(float64(pause)*p.pauseFactor), int(info.Rcv_ssthresh))
+			p.segmentCount = info.Data_segs_in
+		}
 		p.sampleStart, p.messageCount, p.byteCount = time.Now(), 0, 0
 	}
 	if p.pause > 0 {
@@ -71,28 +90,49 @@ func (p *pacer) wait() {
 }
 
 // setPause ignores a failure to resize the buffer, because pacing is only an optimization.
-func (p *pacer) setPause(pause time.Duration) {
+func (p *pacer) setPause(pause time.Duration, windowBytes int) {
+	p.earlierWindowBytes = max(p.earlierWindowBytes-p.byteCount, 0)
 	switch {
-	case pause > 0 && !p.hasSmallBuffer:
-		p.hasSmallBuffer = p.conn.SetReadBuffer(pacedBufferBytes) == nil
-		return
-	case pause == 0 && p.hasSmallBuffer:
-		p.hasSmallBuffer = p.conn.SetReadBuffer(unpacedBufferBytes) != nil
+	case pause == 0 && p.hasSmallWindow:
+		p.hasSmallWindow, p.pause = errors.Join(p.conn.SetReadBuffer(unpacedBufferBytes), p.clampWindow(unpacedBufferBytes)) != nil, 0
+	case pause == 0:
+	case !p.hasSmallWindow:
+		p.hasSmallWindow, p.earlierWindowBytes = p.clampWindow(pacedBufferBytes) == nil, max(p.earlierWindowBytes, windowBytes)
+	case p.pause > 0 || p.earlierWindowBytes == 0 && p.conn.SetReadBuffer(pacedBufferBytes) == nil:
+		p.pause = pause
 	}
-	p.pause = pause
 }
 
-// readRoundTrip returns the connection's minimum round-trip time, or an hour if it is unknown.
-func (p *pacer) readRoundTrip() time.Duration {
-	roundTrip := time.Hour
-	if socket, err := p.conn.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
-			}
-		})
+func (p *pacer) clampWindow(windowBytes int) error {
+	return p.useSocket(func(socket int) error {
+		return unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, windowBytes)
+	})
+}
+
+func (p *pacer) readTCPInfo() (info *unix.TCPInfo, err error) {
+	err = p.useSocket(func(socket int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	})
+	return info, err
+}
+
+func (p *pacer) useSocket(use func(socket int) error) (useErr error) {
+	raw, err := p.conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(socket uintptr) { useErr = use(int(socket)) })
 	}
-	return roundTrip
+	return errors.Join(err, useErr)
+}
+
+// adaptPause updates pauseFactor after a sample whose messages came in segmentCount segments of up to segmentBytes.
+func (p *pacer) adaptPause(segmentCount, segmentBytes uint32) {
+	loneCount := float64(segmentCount) - float64(p.byteCount)/float64(max(segmentBytes, 1))
+	if p.pause > 0 && loneCount < maxLoneShare*float64(p.messageCount) {
+		p.pauseFactor = max(p.pauseFactor*pauseStep, minPauseFactor)
+	} else {
+		p.pauseFactor = min(2*p.pauseFactor, 1)
+	}
 }
 
 // choosePause returns the time in which the fastest walsender would fill the buffer with messages

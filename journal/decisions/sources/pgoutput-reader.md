@@ -45,3 +45,23 @@ The default is 2.5 µs, between the two best rows; it was not timed by itself. T
 The round-trip limit is reasoned (a 64 KiB window must not be the bottleneck), not measured on a real network.
 
 The pause and the sink's flush sit beneath TLS. Above it each read returns one record, which would have meant one pause and one flush per message.
+
+## The fixed interval was a limit, and each start stalled
+
+The first samples of the [walsender's load](../relay/walsender-saturation.md) showed it waiting for its socket during a rebill. On PostgreSQL 18 and a newer kernel, a trace of the pacer found two causes.
+
+| Finding | Change |
+|---|---|
+| A read returned 32 KiB, not the assumed 64. So the pause allowed 190,000 messages a second, where a Unix socket carried 360,000 to 450,000. | The pause shrinks while under 10% of the messages have a packet of their own, which means that the sender has a backlog. It doubles otherwise. |
+| A smaller `SO_RCVBUF` did not reduce the offered window of up to 2 MB. The first pause then lost packets and cost 200 ms, which ended the pacing, and so on: some runs never paced. | `TCP_WINDOW_CLAMP` first, and the small buffer only once the earlier window has been read. Waiting without the clamp did not help, because the window slid on. |
+
+`bench drain --source pgoutput --backlog 200000 --rows 800000`, alternating, on four CPUs of a shared machine:
+
+| | Bookings a second | Rebill rows a second |
+|---|---|---|
+| Before | 34,900; 57,100; 58,300 | 267,000; 218,000; 154,000 |
+| After | 67,800; 65,800; 61,600 | 227,000; 234,000; 257,000 |
+
+With only the first change, 1.2M inserted rows drained at 292,000 to 322,000 a second against 224,000 to 241,000 at the same time; with both, once, at 332,000. A fixed interval of 0.9 µs reached 531,000 in one short run, but the table above shows that it would not suit a slower walsender.
+
+Packets are still lost now and then when many small ones fill the buffer. At 14,000 bookings a second the p99 of the lag was 38 and 99 ms after, 68 and 190 before, and 126 and 262 without pacing, so the machine's noise hides what that costs.
