@@ -32,6 +32,7 @@
 - [The benchmark's workload and lag measurement](benchmarks/benchmark-workload.md)
 - [What the rules against wrong answers cost the main job](benchmarks/cost-of-closing-wrong-answers.md)
 - [The figures of release d656498](benchmarks/figures-of-d656498.md)
+- [One generator of migrations for the benchmark, the fault runs and the differential test](benchmarks/generated-migrations.md)
 - [Separate machines](benchmarks/separate-machines.md)
 - [The measurements that the design started from](benchmarks/starting-measurements.md)
 - [Three regions, routers and real power loss](benchmarks/three-regions.md)
@@ -81,6 +82,7 @@
 - [Ending only the readers that a schema change affects](gateway/scoped-barriers.md)
 - [Sequence values come from the primary when they are read](gateway/sequence-values.md)
 - [Exporting up to 200 snapshots a second](gateway/snapshot-exporters.md)
+- [Online commands end no reader, and an unanswered query runs again](gateway/sparing-readers.md)
 - [A standby's answers for times, transaction IDs and lag](gateway/standby-answers.md)
 - [One list of the objects whose errors a handler could hide](gateway/unavailable-objects.md)
 

@@ -1,0 +1,59 @@
+# Online commands end no reader, and an unanswered query runs again
+
+**Problem.** Dashboard queries of 1.5 s failed during migrations that a standby's survived. There were three causes:
+
+- A first query was repeated only if it had begun after the change, and for at most 5 s including its own run time.
+- The store ran `DETACH PARTITION CONCURRENTLY` as a plain detach, under the parent's exclusive lock.
+- On pgoutput a concurrent refresh is a copy, which truncated the view.
+
+`bench jobs` with five commands 2 s apart, 64 partitions, four dashboards and 200 bookings/s, on three shared CPUs. These are single runs of failed and total dashboards:
+
+| Command | pgoutput before | after | wal before | after |
+|---|---|---|---|---|
+| `ADD COLUMN` | 19 of 45 | 0 of 36 | 19 of 47 | 0 of 39 |
+| Concurrent detach | 13 of 45 | 0 of 45 | 14 of 47 | 0 of 42 |
+| Concurrent refresh | 14 of 38 | 0 of 41 | 0 of 44 | 0 of 43 |
+
+## The detach
+
+| Option | Outcome |
+|---|---|
+| Wait for the readers, as a standby does | New readers of the table would wait for the longest old one. |
+| Delete the link without a lock | Not built. A parallel worker that starts later prunes by the newest catalog, and would lose rows. |
+| **Chosen:** keep the link as a pending detach | PostgreSQL's planner includes such a partition exactly under older snapshots. |
+
+`pg_inherits` then has a row that the primary lacks, and row security does not apply to catalogs. So reading it is refused until the older transactions have ended.
+
+A backend caches one list of partitions for all snapshots that omit a pending one. With two pending detaches, a snapshot between them would leave a wrong list for later ones.
+The first version therefore released the earlier link under an exclusive lock, which ended the readers whenever retention removed two partitions. Now each detach rewrites all pending links
+with its own transaction ID, and a guard refuses the snapshots in between. That guard exists from the first detach on: a planner can see a commit before its invalidation messages.
+
+## The refresh
+
+The copy deletes the old rows, and the table's guard keeps admitting older generations. Shipping the difference from the primary was not built: an event trigger has no reliable snapshot of the deleted rows.
+New readers still wait for the copy, now for 5 s. The copy's vacuum must not truncate, because that waits 5 s for a reader's lock.
+
+**Cached plans.** Both changes make a plan depend on its snapshot, and no invalidation follows when a session moves on. So they begin a *plan epoch*, and a session discards its plans when its epoch changes.
+
+## The grace time
+
+| Option | Outcome |
+|---|---|
+| The leader waits for the configured time | All tables lag by as much. It stays for up to 200 ms. |
+| Defer every change that a running query blocks | Not built. During each such deferral, later queries with computed SQL would fail in unrelated transactions. |
+| **Chosen:** defer only for a longer setting or a starved query | Other tables stay fresh, and a 1.5 s query finishes during endless `ALTER TABLE`. |
+| **Also chosen:** do not wait for a query that can run again | For `ADD COLUMN` above, the maximum lag fell from 370 to 221 ms on pgoutput and from 324 to 202 ms on wal, and the table's unavailability from 1.4 to 0.5 s and from 1.3 to 0.1 s. The later build also had a faster reconciler. |
+
+**Wrong guesses.**
+
+- Maintenance had no access to the snapshots, took "no epoch" for "no reader", and released a link early. An older transaction then lacked that partition's rows. The test now waits for a round of maintenance.
+- A running query is not yet in the state "repeatable": the backend sends the responses to the snapshot's import together with the first row.
+
+**Not solved.** `ATTACH PARTITION` of a table with rows still fails an older transaction's later query of the parent. PostgreSQL has no link that only newer snapshots see. An empty table needs none.
+
+## Types during a deferral
+
+Every deferral made `pg_type` unusable, so Rails could not connect. It now does so only if a table or type is created, dropped, renamed or gets another owner. Even then a statement
+that is nothing but a lookup by name, kind or element runs, unless a deferred type has one of its values. A driver that lists all array or composite types does depend on new partitions, and waits.
+
+Computed SQL still waits. Its trace has the relations and functions that it used, but not a cast to `regclass`, a row type, or a table that would have hidden another one in the search path.
