@@ -19,7 +19,8 @@ import (
 //
 //  1. A table has at most one running job. Each takes SHARE UPDATE EXCLUSIVE, so a second one would only wait.
 //  2. A job is started only while fewer than slotCount are active. One that waits for a lock is not active.
-//  3. The jobs on large tables leave one slot free, and those that can wait for readers leave most sessions free.
+//  3. The jobs on large tables leave one slot free. A cleanupJob can wait for readers, so those leave
+//     most sessions free, and are cancelled for a more urgent job on their table.
 //  4. One job on a large table has the store's maintenance_work_mem and parallel workers. All others together have that much memory again.
 //  5. A job checks again that its work is needed, because it can have been queued long ago. A failed one is found by the next search.
 
@@ -193,7 +194,7 @@ func (j *runningJob) execute(ctx context.Context) error {
 	return j.run(ctx, &j.build)
 }
 
-// observeJobs finds the jobs that wait for a lock, and ends the waits for old snapshots.
+// observeJobs finds the jobs that wait for a lock, and ends the needless waits for readers.
 func (c *jobScheduler) observeJobs(ctx context.Context, s session) error {
 	jobsByProcess := map[uint32]*runningJob{}
 	processIDs := []int32{}
@@ -211,6 +212,9 @@ func (c *jobScheduler) observeJobs(ctx context.Context, s session) error {
 		running := jobsByProcess[observed.ProcessID]
 		if running.isWaiting = observed.IsWaiting && observed.CompleteOID == 0; observed.CompleteOID != 0 && err == nil {
 			err = running.build.skipSnapshotWait(ctx, s, observed.CompleteOID, observed.ProcessID)
+		} else if running.isWaiting && running.kind == cleanupJob && err == nil &&
+			slices.ContainsFunc(c.queue, func(queued job) bool { return queued.tableOID == running.tableOID && queued.kind < cleanupJob }) {
+			err = s.exec(ctx, "SELECT pg_cancel_backend(%d)", observed.ProcessID)
 		}
 	}
 	return err

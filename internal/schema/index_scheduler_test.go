@@ -60,7 +60,16 @@ func TestBlockedBuildsDelayNoOtherTable(t *testing.T) {
 	p.waitForStore("SELECT count(*) = 7 FROM (" + pendingIndexesSQL + ") pending")
 	pgtest.Exec(t, writer, "COMMIT")
 	p.waitForStore("SELECT NOT EXISTS (" + pendingIndexesSQL + ") AND NOT EXISTS (SELECT FROM pg_event_trigger)")
+
+	// The drop of a retired index waits for the reader, and gives way to a build on its table.
+	p.run("CREATE INDEX first ON event_9 ((id + 1))")
+	p.waitForStore("SELECT to_regclass('public.first') IS NOT NULL")
+	p.run("DROP INDEX first")
+	p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'virtualxid' AND starts_with(query, 'DROP INDEX'))")
+	p.run("CREATE INDEX second ON event_9 ((id + 2))")
+	p.waitForStore("SELECT to_regclass('public.second') IS NOT NULL")
 	pgtest.Exec(t, p.reader, "COMMIT")
+	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_class WHERE starts_with(relname, '" + retiredIndexPrefix + "'))")
 	pgtest.WaitUntil(t, "the backlog is empty", func() bool { return p.options.IndexMonitor.GetBacklog() == IndexBacklog{} })
 	pgtest.Exec(t, p.reader, "SET enable_seqscan = off")
 	p.checkSameResult("SELECT count(*)::text FROM event WHERE kind + 1 > 100")

@@ -1,0 +1,33 @@
+# Excluding indexes, and finding the unused ones
+
+## Problem
+
+Wide rows spend most of their apply time in indexes, of which a replica's readers often need few. The gain of excluding them was not measured here.
+
+## What the store records
+
+| Option | Verdict |
+|---|---|
+| Mark the description as failed | Rejected unbuilt: it would show as a problem, and any DDL retries it. |
+| Store the patterns | Rejected unbuilt: a clone and an image would bring another replica's, or older ones. |
+| Nothing: an excluded index is one that is never built | Chosen. Seeds, clones, catalogs and a change of the key already handle a missing index. |
+
+A description does not name an index's parent, and changing the primary's functions for that would need every index described again. So a partition's index belongs to the ancestor's index with the same text.
+
+A primary key stays because views can group by it. An index that a foreign key refers to stays because a dump could otherwise not be restored.
+
+The file is read in each period of maintenance. An editor can leave it empty or half written, which is valid TOML, so a change counts once two reads agree.
+
+## Telling readers' scans from apply's
+
+PostgreSQL counts scans by index, not by role.
+
+| Option | Verdict |
+|---|---|
+| Turn `track_counts` off for apply | Rejected unbuilt: vacuum and the fillfactor need its counts. |
+| Read each session's pending counts after each transaction | Rejected unbuilt: a query on the path of every batch or every read. |
+| Use the shape of apply's lookups | Chosen. They demand the order of the whole key, so only an index that begins with the key can serve them. It is reported as `uncertain`. |
+
+Scans by the planner, which looks up a column's extreme values, and by rare statements of schema changes count as use. Both errors keep an index.
+
+**Test.** `TestIndexSettingsChangeWithoutARestart`.
