@@ -384,12 +384,12 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, deadline ti
 			queue.tasks = append(queue.tasks, rangeTask{table: load, blocks: blocks})
 		}
 	}
+	if l.isLive && len(queue.tasks) > len(loads) {
+		defer l.startEarlyFreeze(ctx, loads)()
+	}
 	group, workerCtx := errgroup.WithContext(ctx)
 	for range min(len(queue.tasks), l.countCopyWorkers(), int(totalBytes*workersPerRange/l.config.RangeBytes)+1) {
 		group.Go(func() error { return l.runCopyWorker(workerCtx, &queue, copied) })
-	}
-	if l.isLive && len(queue.tasks) > len(loads) {
-		defer l.startEarlyFreeze(ctx, loads)()
 	}
 	err := group.Wait()
 	for _, load := range loads {
