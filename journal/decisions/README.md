@@ -57,8 +57,10 @@
 - [A definition's text does not fix its meaning](definitions/bindings.md)
 - [The log carries the generated values that depend on a writer's session](definitions/compared-generated-values.md)
 - [Showing constraints without enforcing them](definitions/displayed-constraints.md)
+- [Excluding indexes, and finding the unused ones](definitions/excluded-indexes.md)
 - [What a store takes from an extension](definitions/extensions.md)
 - [Indexes on user-defined functions, and planner statistics](definitions/function-indexes.md)
+- [Background index builds](definitions/index-builds.md)
 - [Materialized views](definitions/materialized-views.md)
 - [Index entries that fit only on the primary](definitions/oversized-index-entries.md)
 - [The types of an earlier release's store are renumbered in place](definitions/renumbering-earlier-stores.md)
