@@ -17,6 +17,8 @@ const (
 	MaxPrefetchSessions = 16
 	// prefetchCheckPeriod is the time between two checks of a busy session for a disk read.
 	prefetchCheckPeriod = 5 * time.Millisecond
+	// The first check is later by the time that cached rows take, so that most batches have none.
+	cachedRowDuration, maxFirstCheckDelay = 5 * time.Microsecond, 15 * time.Millisecond
 	// One statement looks up minPrefetchRows to maxPrefetchRows keys. Fewer rows in all are not prefetched.
 	minPrefetchRows, maxPrefetchRows = 8, 64
 )
@@ -68,7 +70,7 @@ func (p *prefetcher) startJob(writer watchdog.ProcessID, operations []rowset.Ope
 	job := &prefetchJob{pool: p, writer: writer, operations: operations}
 	job.mutex.Lock()
 	defer job.mutex.Unlock()
-	job.timer = time.AfterFunc(prefetchCheckPeriod, func() { job.checkWriter(rowCount) })
+	job.timer = time.AfterFunc(prefetchCheckPeriod+min(time.Duration(rowCount)*cachedRowDuration, maxFirstCheckDelay), func() { job.checkWriter(rowCount) })
 	return job.stop
 }
 

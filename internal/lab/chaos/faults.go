@@ -87,21 +87,27 @@ func listCrashPointFaults() (kinds []faultKind) {
 		"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts",
 		"after-shadow-creation", "after-table-action", "before-shadow-drop", "before-table-ready", "before-catch-up", "after-backlog-piece",
 	} {
-		kinds = append(kinds, faultKind{
+		kind := faultKind{
 			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice" || point == "after-early-inserts",
 			inject: func(i *injection) error { return crashAt(i, point, 1+i.random.IntN(3), i.node.KillStore) },
-		})
+		}
+		if kind.needsFreight {
+			kind.inject = func(i *injection) error { return crashWithArguments(i, point, "--parallel-batch-rows", "1") }
+		}
+		kinds = append(kinds, kind)
 	}
 	for _, point := range []string{"before-manifest", "after-manifest"} {
-		kinds = append(kinds, faultKind{name: "crash-" + point, role: cluster.RoleReplica, inject: func(i *injection) error { return crashWithSegments(i, point) }})
+		kinds = append(kinds, faultKind{name: "crash-" + point, role: cluster.RoleReplica, inject: func(i *injection) error {
+			return crashWithArguments(i, point, "--segment-rows", "2000")
+		}})
 	}
 	return kinds
 }
 
-// crashWithSegments is crashAt with intervals that the workload's transactions reach.
-func crashWithSegments(i *injection, point string) error {
+// crashWithArguments is crashAt with further arguments, which let the workload reach point.
+func crashWithArguments(i *injection, point string, added ...string) error {
 	arguments := i.node.Arguments
-	i.node.Arguments = append(slices.Clone(arguments), "--segment-rows", "2000")
+	i.node.Arguments = slices.Concat(arguments, added)
 	err := i.runUntilCrash(point, 1+i.random.IntN(3), i.node.KillStore)
 	i.node.Arguments = arguments
 	return errors.Join(err, i.node.Start())
