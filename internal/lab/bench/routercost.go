@@ -51,6 +51,11 @@ func (r *run) measureRouterCost() error {
 		if err := errors.Join(measure(pooler.name, pooler, clientCount), r.restartRouter(runtime.NumCPU()), measure("router", r.getRouterEndpoint(), clientCount)); err != nil {
 			return err
 		}
+		gatewayRate, err := r.measureGateways(duration)
+		if err != nil {
+			return err
+		}
+		means["gateways_per_s"] += gatewayRate / readRoundCount
 		for _, endpoint := range []endpoint{direct, r.getRouterEndpoint(), pooler} {
 			if err := measure(endpoint.name+"_alone", endpoint, 1); err != nil {
 				return err
@@ -61,6 +66,7 @@ func (r *run) measureRouterCost() error {
 		r.addFigure(name+"_per_s", means[name+"_per_s"])
 		r.addFigure(name+"_cpu_us", means[name+"_cpu_us"])
 	}
+	r.addFigure("gateways_per_s", means["gateways_per_s"])
 	for _, name := range []string{endpointRouter, endpointPgBouncer} {
 		r.addFigure(name+"_added_us", 1e6/means[name+"_alone_per_s"]-1e6/means["gateway_alone_per_s"])
 	}
@@ -68,6 +74,23 @@ func (r *run) measureRouterCost() error {
 		return err
 	}
 	return r.measureIdleClients()
+}
+
+// measureGateways returns the rate of the same clients without a proxy, which is the limit of the replicas and the load generator.
+func (r *run) measureGateways(duration time.Duration) (totalRate float64, err error) {
+	rates := make([]float64, len(r.cluster.Replicas))
+	var group errgroup.Group
+	for index, replica := range r.cluster.Replicas {
+		group.Go(func() (err error) {
+			rates[index], err = r.measureThroughput(replica.DSN()+unpreparedQueries, r.options.ClientCount, r.workload.ReadShipment, duration)
+			return err
+		})
+	}
+	err = group.Wait()
+	for _, rate := range rates {
+		totalRate += rate
+	}
+	return totalRate, err
 }
 
 // measureReadsAfterWrites times a session's read of the marker that it has just written, alone and beside bookings.

@@ -62,6 +62,6 @@ The first samples of the [walsender's load](../relay/walsender-saturation.md) sh
 | Before | 34,900; 57,100; 58,300 | 267,000; 218,000; 154,000 |
 | After | 67,800; 65,800; 61,600 | 227,000; 234,000; 257,000 |
 
-With only the first change, 1.2M inserted rows drained at 292,000 to 322,000 a second against 224,000 to 241,000 at the same time; with both, once, at 332,000. A fixed interval of 0.9 µs reached 531,000 in one short run, but the table above shows that it would not suit a slower walsender.
+With only the first change and a threshold of 30%, 1.2M inserted rows drained at 292,000 to 322,000 a second against 224,000 to 241,000 at the same time; with both, once, at 332,000. A fixed interval of 0.9 µs reached 531,000 in one short run, but the table above shows that it would not suit a slower walsender.
 
 Packets are still lost now and then when many small ones fill the buffer. At 14,000 bookings a second the p99 of the lag was 38 and 99 ms after, 68 and 190 before, and 126 and 262 without pacing, so the machine's noise hides what that costs.
