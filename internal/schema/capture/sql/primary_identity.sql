@@ -71,8 +71,14 @@ BEGIN
         chosen_by_owner := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (marked) AND (relreplident IN ('n', 'i')
             OR relreplident = 'f' AND slipstream.is_full_identity_requested(relname, statements)));
     END IF;
-    candidates := ARRAY(SELECT table_oid FROM slipstream.check_eligibility(tables) WHERE refusal IS NOT NULL
-        UNION SELECT unnest(marked) EXCEPT SELECT unnest(chosen_by_owner));
+    -- The check of eligibility takes a tenth of a command's time, and finds no fault in an ordinary primary key of built-in types.
+    candidates := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (tables) AND relreplident = 'd' AND NOT EXISTS (
+        SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indisvalid AND indimmediate AND NOT indisexclusion AND NOT EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey::int2[]) AND (attgenerated <> '' OR atttypid >= 16384) OFFSET 0) OFFSET 0));
+    IF candidates <> '{}' THEN
+        candidates := ARRAY(SELECT table_oid FROM slipstream.check_eligibility(candidates) WHERE refusal IS NOT NULL);
+    END IF;
+    candidates := ARRAY(SELECT unnest(candidates || marked) EXCEPT SELECT unnest(chosen_by_owner));
     IF candidates || chosen_by_owner = '{}' THEN
         RETURN '[]';
     END IF;
