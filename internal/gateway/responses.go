@@ -52,7 +52,7 @@ func (s *session) exchangeRequests() {
 				s.releaseMessageMemory()
 			}
 		}
-		if a := &s.attempt; a.state == attemptSent && answered == a.requestIndex && !s.hasError {
+		if a := &s.attempt; a.state == attemptSent && !s.hasError && s.hasReachedAttempt(answered) {
 			a.state, a.clientOutputIndex = attemptRepeatable, len(s.clientOutput)
 		}
 		answered = s.relayResponse(answered)

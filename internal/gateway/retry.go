@@ -86,6 +86,14 @@ func (s *session) recordAttempt() {
 	}
 }
 
+// hasReachedAttempt reports whether the client's earlier requests are done with, given the number of answered ones. The gateway's own,
+// such as the import of the snapshot, need not be: the cancel request of an interruption can hit them.
+func (s *session) hasReachedAttempt(answeredCount int) bool {
+	firstIndex := s.attempt.requestIndex
+	return answeredCount == firstIndex || answeredCount < firstIndex && len(s.clientOutput) < flushThreshold &&
+		!slices.ContainsFunc(s.backend.requests[answeredCount:firstIndex], func(earlier request) bool { return earlier.mode != responseDiscard })
+}
+
 func (s *session) canExtendAttempt() bool {
 	return s.attempt.state == attemptRepeatable && !s.hasError &&
 		!slices.ContainsFunc(s.attempt.requests, func(sent request) bool { return sent.isClientExecution() || sent.mode == responseCollect })

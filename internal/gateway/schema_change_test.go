@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -71,5 +72,25 @@ func TestReadOfATableThatIsBeingCopiedWaits(t *testing.T) {
 			t.Fatal(err)
 		}
 		client.expectResponse("waiting read", expected)
+	}
+}
+
+// The repetition is interrupted before it is sent, so the cancel request often hits the import of its snapshot.
+func TestRepeatedQueryWaitsForEachDeferral(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t, func(config *Config) { config.interruptTimeout = testTimeout / 4 })
+	client := r.connect("options='-c slipstream.wait_timeout=1min'")
+	for value := 2; value < 40 && !t.Failed(); value++ {
+		client.send(&pgproto3.Query{String: fmt.Sprintf("SELECT value FROM counter, pg_sleep(600 * (%d - value))", value)})
+		r.waitUntilRunning(client)
+		importCount := readCounterMetric(t, r.server.metrics.importedSnapshots)
+		r.publisher.DeferNames([]change.NameGroup{{Names: []string{"counter"}}})
+		r.publish()
+		r.server.InterruptReader(client.conn.PID())
+		pgtest.WaitUntil(t, "the query has started again", func() bool { return readCounterMetric(t, r.server.metrics.importedSnapshots) > importCount })
+		r.exec("UPDATE counter SET value = value + 1")
+		r.publisher.EndDeferral()
+		r.publish()
+		client.expectResponse("repeated query", fmt.Sprint(value, " I"))
 	}
 }
