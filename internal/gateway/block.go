@@ -170,7 +170,7 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 		return false
 	}
 	index := s.server.definitions.getIndex(s.server.config.Publisher.CatalogRevision())
-	return index != nil && index.getEffects(query.Words)&^handlerEffects == 0
+	return index != nil && s.effectCache.getEffects(index, query.Words)&^handlerEffects == 0
 }
 
 // checkEffects runs the query that was queued last, which may change settings, and completes its result

@@ -127,6 +127,24 @@ func (i *effectIndex) getEffects(words []statement.TokenHash) statementEffects {
 	return found
 }
 
+// effectCache holds a session's latest result of effectIndex.getEffects. Each query needs it several times, and queries repeat.
+type effectCache struct {
+	index *effectIndex
+	words []statement.TokenHash
+	found statementEffects
+}
+
+func (c *effectCache) getEffects(index *effectIndex, words []statement.TokenHash) statementEffects {
+	const maxWordCount = 256
+	if len(words) > maxWordCount {
+		return index.getEffects(words)
+	}
+	if index != c.index || !slices.Equal(words, c.words) {
+		c.index, c.words, c.found = index, append(c.words[:0], words...), index.getEffects(words)
+	}
+	return c.found
+}
+
 // hasDefinitionWithEffect reports whether words get effect from a definition, and not only as built-in names.
 func (i *effectIndex) hasDefinitionWithEffect(words []statement.TokenHash, effect statementEffects) bool {
 	return i.global&effect != 0 ||
@@ -170,7 +188,7 @@ func (s *session) findEffects(query *statement.Statement) statementEffects {
 	if !s.loadDefinitionIndex() || s.evaluatesNothing(query) {
 		return 0
 	}
-	found := s.definitionIndex.getEffects(query.Words)
+	found := s.effectCache.getEffects(s.definitionIndex, query.Words)
 	if found&namesSequence != 0 && s.definitionIndex.selectsWholeSequence(query.Words) {
 		found |= readsSequence
 	}

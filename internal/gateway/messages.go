@@ -245,7 +245,9 @@ func isSingleExecution(message, unread []byte) bool {
 	for message[0] != 'S' {
 		if message[0] == 'B' {
 			var buffer [16]statement.TokenHash
-			if bindCount++; builtinEffects.getEffects(statement.AppendWords(buffer[:0], message))&dependsOnTransaction != 0 {
+			fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+			_, _ = fields.ReadCString(), fields.ReadCString() // The names of the portal and the statement.
+			if bindCount++; builtinEffects.getEffects(statement.AppendWords(buffer[:0], fields.Rest))&dependsOnTransaction != 0 {
 				return false
 			}
 		}

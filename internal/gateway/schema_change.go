@@ -100,9 +100,11 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 		return
 	}
 	current := s.block.Load()
-	for _, word := range current.latestWords {
-		if graph := s.definitionIndex.graph; graph.byWord[word] != nil || graph.hasToken[word] {
-			current.addEarlierWord(word)
+	if graph := &s.definitionIndex.graph; !slices.Equal(current.latestWords, query.Words) {
+		for _, word := range current.latestWords {
+			if graph.byWord[word] != nil || graph.hasToken[word] {
+				current.addEarlierWord(word)
+			}
 		}
 	}
 	if query.Command == statement.CommandDeclare || query.Command == statement.CommandDo {

@@ -74,6 +74,7 @@ type session struct {
 	roleAnalysis analysis
 	// definitionIndex is the one that findEffects has used last.
 	definitionIndex    *effectIndex
+	effectCache        effectCache
 	parameters         []reportedParameter
 	hasParameterReport bool
 	// hasTransactionTimeout is set on stores that know that setting.

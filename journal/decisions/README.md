@@ -110,6 +110,7 @@
 ## Router
 
 - [Measuring the router](router/benchmark.md)
+- [The cost of a read through the router](router/read-cost.md)
 - [One endpoint that hides failing replicas](router/routing-and-failover.md)
 - [Writes through a router](router/writes.md)
 

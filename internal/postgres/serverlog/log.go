@@ -22,6 +22,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -131,8 +132,9 @@ func (l *Log) CopyUntil(stop <-chan struct{}, output io.Writer) {
 
 func (l *Log) getSize() (int64, error) {
 	var status unix.Stat_t
-	if err := unix.Fstat(l.descriptor, &status); err != nil {
-		return 0, err
+	// unix.Fstat would announce the call to Go's scheduler, which wakes its monitor thread for every query.
+	if _, _, errno := unix.RawSyscall(unix.SYS_FSTAT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&status)), 0); errno != 0 {
+		return 0, errno
 	} else if status.Size >= l.maxSize {
 		return 0, fmt.Errorf("it has reached RLIMIT_FSIZE = %d bytes", l.maxSize)
 	}

@@ -291,3 +291,41 @@ Not measured: the lag of apply while pinned sessions saturate the machine, and s
 | 300 | 5 to 9 | 95; 66 | 79; 42 |
 
 The ratio follows the host more than the code. With 32 clients the gateway uses 24 CPUs, and I assume that a pinned session waits whenever its CPU is taken, while the kernel moves a direct one. Nothing was changed.
+
+## Fourth round: cheap wakeups
+
+PostgreSQL 18 on four CPUs of a shared machine, clients included. Here a wakeup costs a few microseconds and a direct query 47 to 85 µs, so CPU time decides. `bench reads` gave 64% with 8 clients and 59% with 32.
+The variants below alternated in five rounds of 0.3 s, with a prepared point query.
+
+### Roofline
+
+Shares of all CPU time with 8 clients and no spinning: the client 25%, the backend 31%, the gateway's system calls 16% and its Go code 13%. No function of the gateway has over 1.2%.
+A retained block makes the backend a third cheaper than a direct one, which also pays for TCP. A gateway without any Go code would reach about 85%, so **90% is out of reach while the CPUs are the limit.**
+With 32 clients, eight backends take turns on each CPU and lose that advantage.
+
+The guess was that extra statements dominate. A busy session sends none: it imports a snapshot only when that has changed. A slow session's import costs the backend 45 to 95 µs, spread over cold caches, of which opening and parsing the file is about 5%.
+
+### Kept
+
+| Cumulative | 1 client, thousands a second | 8 clients | 32 clients | 25 clients at 490 a second: the gateway's µs and context switches |
+|---|---|---|---|---|
+| Direct | 26.2 | 103.0 | 97.3 | |
+| Before | 24.4 (93%) | 72.5 (70%) | 54.2 (56%) | 147; 5.3 |
+| The `fstat` of the store's log bypasses the scheduler | 24.2 | 74.7 | | 120; 2.8 |
+| A repeated query's words are looked up once, and a Bind's names not at all | 24.9 (95%) | 78.7 (76%) | 53.9 (55%) | 128; 2.6 |
+
+The rounds of one variant differ by up to 15%, so only the last column is beyond doubt.
+
+### No gain
+
+| Thousands a second | 2 clients | 8 | 32 |
+|---|---|---|---|
+| Direct | 34.0 | 56.6 | 81.6 |
+| Unchanged | 32.6 | 40.2 | 47.7 |
+| No spinning | 26.1 | 39.1 | 49.4 |
+| Spinning stops once another thread has run for 15 µs | 29.9 | 41.8 | 48.1 |
+| That, sleeping in a raw system call | 28.9 | 41.6 | 44.7 |
+| That, with `SCHED_BATCH` for loops and backends | 30.2 | 41.7 | 45.9 |
+| That, with a loop on every CPU | 29.8 | 37.3 | 49.8 |
+
+Not built: a cache of scanned statements, worth 3% for unnamed ones. What remains is to share backends, which [the router](../router/read-cost.md) does.
