@@ -21,6 +21,9 @@ import (
 
 const replicaIndexFlag, excludeIndexFlag = "replica-index", "exclude-index"
 
+// minConfigurationAge keeps a running replica from following a file that is being written. An empty or partial one can be valid.
+const minConfigurationAge = 500 * time.Millisecond
+
 func addIndexFlags(flags *pflag.FlagSet, options *replica.IndexOptions) {
 	const reloadUsage = "; a change in the --config file needs no restart"
 	flags.StringArrayVar(&options.ReplicaIndexes, replicaIndexFlag, nil, "CREATE INDEX `statement` for an index that only this replica has (repeatable)"+reloadUsage)
@@ -33,9 +36,12 @@ func followIndexOptions(command *cobra.Command, initial replica.IndexOptions, lo
 	if file, err := os.Stat(path); err != nil || !file.Mode().IsRegular() { // A pipe can be read only once.
 		return func() replica.IndexOptions { return initial }, initial.Validate()
 	}
+	var previous *replica.IndexOptions
 	reloader, err := textfile.NewReloader(logger, func() (options replica.IndexOptions, err error) {
 		settings, err := readConfigurationFile(command, path)
-		if err != nil {
+		if file, statErr := os.Stat(path); previous != nil && statErr == nil && time.Since(file.ModTime()).Abs() < minConfigurationAge {
+			return *previous, nil
+		} else if err != nil {
 			return options, err
 		}
 		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
@@ -48,10 +54,13 @@ func followIndexOptions(command *cobra.Command, initial replica.IndexOptions, lo
 				*values.present = *values.initial
 			}
 		}
-		if err := applySettings(flags, settings); err != nil {
-			return options, err
+		if err = applySettings(flags, settings); err == nil {
+			err = options.Validate()
 		}
-		return options, options.Validate()
+		if err == nil {
+			previous = &options
+		}
+		return options, err
 	})
 	return reloader.Load, err
 }

@@ -28,9 +28,8 @@ type maintainer struct {
 	// The remaining fields belong to the goroutine of runJobs.
 	schedule   searchSchedule
 	searchTime time.Time
-	// indexOptions are in effect, and nil before the first search. loadedOptions are the latest result of Options.loadIndexOptions.
+	// indexOptions are in effect, and nil before the first search.
 	indexOptions   *IndexOptions
-	loadedOptions  IndexOptions
 	replicaIndexes []replicaIndex
 	// hasTrigger is the argument of the latest setBuildTrigger. It is nil if the state of that trigger is unknown.
 	hasTrigger *bool
@@ -115,16 +114,15 @@ func (m *maintainer) findJobs(ctx context.Context, s session) error {
 	return err
 }
 
-// followIndexOptions takes new options once two consecutive calls have seen them. A file that is being written can lack any of its lines.
 func (m *maintainer) followIndexOptions(ctx context.Context, s session) error {
-	previous := m.loadedOptions
-	if m.loadedOptions = m.options.loadIndexOptions(); m.indexOptions != nil {
-		if !reflect.DeepEqual(previous, m.loadedOptions) || reflect.DeepEqual(*m.indexOptions, m.loadedOptions) {
+	options := m.options.loadIndexOptions()
+	if m.indexOptions != nil {
+		if reflect.DeepEqual(*m.indexOptions, options) {
 			return nil
 		}
-		m.logger.Info("the index settings have changed", "replica_indexes", m.loadedOptions.ReplicaIndexes, "exclude_indexes", m.loadedOptions.ExcludeIndexes)
+		m.logger.Info("the index settings have changed", "replica_indexes", options.ReplicaIndexes, "exclude_indexes", options.ExcludeIndexes)
 	}
-	return m.setIndexOptions(ctx, s, m.loadedOptions)
+	return m.setIndexOptions(ctx, s, options)
 }
 
 func (m *maintainer) listIndexJobs(ctx context.Context, s session) ([]job, error) {

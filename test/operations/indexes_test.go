@@ -27,7 +27,10 @@ const indexFixture = `
 func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 	t.Parallel()
 	configPath := filepath.Join(t.TempDir(), "replica.toml")
-	writeConfig := func(text string) { testsupport.RequireNoError(t, os.WriteFile(configPath, []byte(text), 0o600)) }
+	writeConfig := func(text string) {
+		testsupport.RequireNoError(t, os.WriteFile(configPath+".new", []byte(text), 0o600))
+		testsupport.RequireNoError(t, os.Rename(configPath+".new", configPath))
+	}
 	writeConfig(`exclude-index = ["public.by_amount", "account_*", "mistyped"]`)
 	c := clustertest.Start(t, clustertest.Options{Fixture: indexFixture, ReplicaArguments: []string{"--config", configPath},
 		ConfigureNode: func(node *cluster.NodeConfig) {

@@ -16,7 +16,8 @@ A description does not name an index's parent, and changing the primary's functi
 
 A primary key stays because views can group by it. An index that a foreign key refers to stays because a dump could otherwise not be restored.
 
-The file is read in each period of maintenance. An editor can leave it empty or half written, which is valid TOML, so a change counts once two reads agree.
+The file is read in each period of maintenance. An editor can leave it empty or half written, which is valid TOML, so a file counts once it is 0.5 s old.
+The first version required two equal reads. But an empty file that invalid content followed became the last valid one, and then took effect.
 
 ## Telling readers' scans from apply's
 
