@@ -29,7 +29,7 @@ It deletes the keys that the log has, and reads them again. So any change that a
 | Convert logged rows across a dropped column | Rejected above. |
 | End the attempt, keep its rows and record, and repair | Chosen (`schema/retainedcopy.go`). The record also outlasts the final catch-up, unless the table has a stored generated column. |
 
-A table of 3M rows, with about 400 updates and one of `ADD`, `DROP` and `ALTER TYPE` a second, was ready after 6.7 s and five attempts (one run, three shared CPUs). The last attempt took 0.3 s.
+A table of 3M rows, with about 400 updates and one of `ADD`, `DROP` and `ALTER TYPE` a second, was ready after 6.7 and 5.6 s (two runs, three shared CPUs). The last attempt of the first run took 0.3 s. Before, it was not ready after 45 s (one run).
 
 What failed:
 

@@ -21,7 +21,12 @@ It reads the phase from `pg_stat_progress_create_index`. Without `track_activiti
 An expression index on 1,000 partitions of 2,000 rows, and an index on 1.5M rows, beside single-row inserts and a loop of 1.5 s queries. Primary, relay and replica shared three CPUs of a busy machine.
 Apply builds 19 of the 1,001 itself. Lag is the age of the newest insert, sampled every 50 ms after that commit.
 
-MEASUREMENTS
+| Three alternating runs | Indexes | Lag, p99 | Lag, maximum |
+|---|---|---|---|
+| Before | 36 after 30 s, each time | 26, 611, 239 ms | 71, 679, 533 ms |
+| After | All, in 19.4, 11.7 and 14.6 s | 61, 450, 279 ms | 78, 551, 375 ms |
+
+The lag varied more between runs than between the versions.
 
 The two changes were not measured separately.
 
