@@ -66,7 +66,7 @@ func decompressPayload(payload []byte, rawSize int) ([]byte, error) {
 	if payload = payload[pieceEntryBytes:]; indexSize > len(payload) || indexSize%pieceEntryBytes != 0 {
 		return nil, errPieceSizes
 	}
-	raw, group := make([]byte, rawSize), scheduling.NewBulkGroup()
+	raw, group := scheduling.MakeBuffer(rawSize, rawSize), scheduling.NewBulkGroup()
 	unread, unwritten := payload[indexSize:], raw
 	for entry := range slices.Chunk(payload[:indexSize], pieceEntryBytes) {
 		storedSize, size := readPieceEntry(entry)

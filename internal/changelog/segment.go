@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+
+	"slipstream/internal/scheduling"
 )
 
 // readBlockBytes is the size of one disk read, and of a batch that a cursor returns.
@@ -64,7 +66,7 @@ func (r *segmentReader) readBlock(segment segmentFile, offset Offset, size int) 
 	}
 	size = int(min(Offset(size), segment.end-offset))
 	if size > cap(r.buffer) || cap(r.buffer) > maxPooledBufferBytes {
-		r.buffer = make([]byte, max(size, readBlockBytes))
+		r.buffer = scheduling.MakeBuffer(0, max(size, readBlockBytes))
 	}
 	count, err := r.file.ReadAt(r.buffer[:size], int64(offset-segment.base))
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -29,6 +29,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -217,7 +218,7 @@ func (q *Queue) Read(sequence int) ([]byte, error) {
 	if start := stored.cached.Value(); start != nil {
 		return unsafe.Slice(start, stored.size), nil
 	}
-	entry := make([]byte, stored.entrySize)
+	entry := scheduling.MakeBuffer(stored.entrySize, stored.entrySize)
 	if _, err := file.ReadAt(entry, stored.offset); err != nil {
 		return nil, fmt.Errorf("read chunk %d at offset %d: %w", sequence, stored.offset, err)
 	}

@@ -24,7 +24,7 @@ func AppendParts(output []byte, parts ...[]byte) []byte {
 		size += len(part)
 	}
 	if len(output)+size > cap(output) {
-		output = append(make([]byte, 0, len(output)+size), output...) // slices.Grow would touch every page.
+		output = append(MakeBuffer(0, len(output)+size), output...) // slices.Grow would touch every page.
 	}
 	if size < minParallelCopyBytes {
 		for _, part := range parts {

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/scheduling"
 )
 
 const (
@@ -177,7 +178,7 @@ func (c *Conn) readMessage(expected Type, maxBytes int) ([]byte, error) {
 	if _, err := io.ReadFull(c.reader, body); err != nil || len(body) == size {
 		return body, err
 	}
-	whole := make([]byte, size)
+	whole := scheduling.MakeBuffer(size, size)
 	_, err := io.ReadFull(c.reader, whole[copy(whole, body):])
 	return whole, err
 }

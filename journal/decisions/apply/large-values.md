@@ -37,3 +37,17 @@ The parallel copy in the relay came with the third run, and shows no gain in the
 - **No compression at all.** `SET STORAGE` locks the table, and SQL cannot pass a value that is compressed already.
 - **Sending a value's TOAST chunks before its row.** It could hide the relay's and the network's time, but not the store's, and needs a new record.
 - A column with an explicit `COMPRESSION pglz` still takes as long as on the primary.
+
+## Huge pages
+
+Each value delays other commits by about 0.7 s on its way through the relay and the replica, and the last one also by its time in the store. Much of both is page faults.
+Maximum lag in seconds, on four shared CPUs whose kernel gives transparent huge pages on request, in alternating runs:
+
+| Variant | The primary tries lz4 | It tries pglz |
+|---|---|---|
+| Before | 2.7; 3.7; 2.0; 3.2 | 2.0 |
+| **Chosen:** both nodes request them for buffers of 16 MiB or more | 1.8; 3.8; 1.8; 1.9 | 1.7 |
+| Also `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` for the store | 1.5; 1.6; 1.3 | |
+
+The tunable also makes the heap of every backend grow in steps of 2 MB. Its cost for thousands of readers was not measured, so the store does not get it.
+Interrupting the last value's worker and leaving its table to a catch-up was not built: the 0.7 s would remain, and that table would be unreadable for longer than all now wait.

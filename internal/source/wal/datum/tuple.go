@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"slipstream/internal/change"
+	"slipstream/internal/scheduling"
 	"slipstream/internal/source/wal/compression"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -161,7 +162,7 @@ func (c *Converter) appendToasted(output []byte, valueType *Type, payload []byte
 			return nil, fmt.Errorf("%w %d has %d bytes, but %d were logged", errIncompleteTOAST, valueID, storedSize, end-start)
 		}
 		if size := len(output) + min(max(plainSize, storedSize), compression.MaxRatio*storedSize); size > cap(output) {
-			output = append(make([]byte, 0, size+max(len(output)/4, inlineReserveSize)), output...)
+			output = append(scheduling.MakeBuffer(0, size+max(len(output)/4, inlineReserveSize)), output...)
 		}
 		if isCopied := valueType.shortcut == shortcutCopy; isCopied && storedSize >= plainSize {
 			return toast.appendRange(network.AppendUint32(output, uint32(storedSize)), start, end), nil
