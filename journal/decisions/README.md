@@ -18,6 +18,7 @@
 - [Values of 1 to 200 MB](apply/large-values.md)
 - [Dividing work by measured cost, and many medium transactions](apply/measured-weights.md)
 - [Rows above 1 GiB](apply/oversized-rows.md)
+- [Raw arrays, kept values and ranges of keys](apply/raw-arrays.md)
 - [Resuming a catch-up and an open transaction after a restart](apply/resumable-work.md)
 - [Shadow tables, and tables that catch up alone](apply/shadow-tables.md)
 - [Stream apply: no transaction loses its parallel work](apply/stream-apply.md)
