@@ -163,10 +163,14 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	if err = cmp.Or(err, e.saveStagedCommits(ctx)); err != nil {
 		return err
 	}
-	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions))
+	// The workers that have prepared have left their sessions. New ones would take longer to open than the commit takes.
+	sessionCount := min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions)
+	borrowed := e.takeIdleSessions(sessionCount - 1)
+	sessions, err := e.acquireBatchSessions(ctx, 0, sessionCount-len(borrowed))
 	if err != nil {
 		return err
 	}
+	sessions = slices.Concat(sessions, borrowed)
 	if work.Decider != nil {
 		e.runLocked(func() { sessions = slices.Concat([]Session{e.workerSessions[work.Decider]}, sessions) })
 	}
@@ -185,6 +189,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	}); err != nil {
 		return err
 	}
+	e.runLocked(func() { e.idleSessions = append(e.idleSessions, borrowed...) })
 	var transaction *backlog.Transaction
 	if sealed != nil {
 		e.runLocked(func() {

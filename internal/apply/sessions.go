@@ -51,6 +51,15 @@ func (e *Engine) acquireWorkerSession(ctx context.Context, task *runningTask) (e
 	return err
 }
 
+// takeIdleSessions removes up to maxCount sessions from those that workers have left.
+func (e *Engine) takeIdleSessions(maxCount int) (taken []Session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	keptCount := max(len(e.idleSessions)-maxCount, 0)
+	taken, e.idleSessions = slices.Clone(e.idleSessions[keptCount:]), e.idleSessions[:keptCount]
+	return taken
+}
+
 // releaseWorkerSession keeps the session of a worker whose transaction has ended, if it has one, for reuse. It requires the mutex.
 func (e *Engine) releaseWorkerSession(worker *stream.Worker) {
 	if session := e.workerSessions[worker]; session != nil {
