@@ -51,16 +51,26 @@ func (s *supervisor) renumberTypes(ctx context.Context, database string, renumbe
 		if err := os.Chtimes(s.getSeedStatePath(), time.Time{}, time.Now()); err != nil {
 			return err
 		}
-		if copyCount, err = renumbering.Run(ctx, conn); store.IsPermanent(err) {
-			return fmt.Errorf("%w: %w", schema.ErrCannotRenumber, err)
-		}
+		copyCount, err = renumbering.Run(ctx, conn)
 		return err
 	})
-	if err == nil {
-		s.medium.RequireImage()
-		s.logger.Info("renumbered the store's types", "copied_tables", copyCount)
+	if err != nil {
+		return s.classifyRenumberingFailure(err)
 	}
-	return err
+	s.medium.RequireImage()
+	s.logger.Info("renumbered the store's types", "copied_tables", copyCount)
+	return nil
+}
+
+// classifyRenumberingFailure wraps schema.ErrCannotRenumber unless another attempt can succeed. A lack of memory or locks can recur for good.
+func (s *supervisor) classifyRenumberingFailure(err error) error {
+	if store.IsDiskFull(err) || store.IsEnvironmentFault(err) || errors.Is(err, schema.ErrCannotRenumber) {
+		return err
+	}
+	if s.renumberingFailureCount++; s.renumberingFailureCount < maxSetUpAttempts && !store.IsPermanent(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", schema.ErrCannotRenumber, err)
 }
 
 // runOnExclusiveStore meets the conditions of schema.Renumbering.Run.

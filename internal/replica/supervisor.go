@@ -66,6 +66,8 @@ type supervisor struct {
 	alwaysCopiedTables []change.TableID
 	// setUpFailureCount counts the consecutive failures of setUpStore.
 	setUpFailureCount int
+	// renumberingFailureCount counts the failures of renumberTypes.
+	renumberingFailureCount int
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
 	recoveryTimeout time.Duration
 	// history and reportedPosition are the latest that this process has reported as durable.

@@ -36,7 +36,7 @@ At first a store that could not be renumbered served its own OIDs, with a note i
 | Option | Result |
 |---|---|
 | Refuse the statements whose results or parameters have such a type | Not built. OIDs also reach a client inside binary records and arrays, through `pg_type`, and through `regtype`. No list of those would be complete by construction. |
-| **Admit no client** | Chosen. The replica retries until the primary answers, gives up its prepared work, and seeds after an error that would recur. |
+| **Admit no client** | Chosen. The replica retries until the primary answers, gives up its prepared work, and seeds after a permanent error or three others. |
 
 The price is that the first start after an upgrade needs the primary even for reads that accept any staleness.
 
