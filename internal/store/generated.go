@@ -59,8 +59,9 @@ func hasGeneratedValues(operation *rowset.Operation) bool {
 // addComparedWrite queues an operation that hasGeneratedValues. The pipeline's run then sets rows.failure.
 func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifiedRows) {
 	definition, names := operation.Table.Definition.(*tableDefinition), operation.Table.Projection.GeneratedNames
+	rows = &unverifiedRows{definition: definition}
 	if operation.Kind != rowset.Insert {
-		s.addArrayStatement(operation, byKey, nil)
+		s.addKeepingUpdate(operation, rows)
 	}
 	// An update can keep an out-of-line value, so the rows are grouped by the indexes of their values in storeColumns.
 	groups := map[string][]rowset.Row{}
@@ -78,12 +79,59 @@ func (s *session) addComparedWrite(operation *rowset.Operation) (rows *unverifie
 		}
 		groups[string(compared)] = append(groups[string(compared)], row)
 	}
-	rows = &unverifiedRows{definition: definition}
 	for compared, group := range groups {
 		s.addArrayStatement(&rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: compared, Rows: group}, listOtherGenerated, nil).
 			onRow = func([][]byte) { rows.failure = errOtherGeneratedValue }
 	}
 	return rows
+}
+
+// addKeepingUpdate queues an update. The store computes a generated value again that the primary has kept out of line, and so has not sent.
+// A library can have been updated since the store last did so. So rows.failure is set if one of RowCheck.SessionColumns then changes.
+func (s *session) addKeepingUpdate(operation *rowset.Operation, rows *unverifiedRows) {
+	definition, names := rows.definition, operation.Table.Projection.GeneratedNames
+	var laterHashes []func()
+	for index, listed := range definition.storeColumns {
+		if definition.rowCheck == nil || !slices.Contains(definition.rowCheck.SessionColumns, listed.Name) {
+			continue
+		}
+		marks := make([]byte, len(definition.storeColumns))
+		marks[index] = 1
+		before := rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: string(marks)}
+		after := before
+		var values []change.Value
+		for _, row := range operation.Rows {
+			if values, _ = row.Generated.Split(values[:0]); len(values) > 0 && values[slices.Index(names, listed.Name)].IsUnchanged() {
+				before.Rows = append(before.Rows, rowset.Row{Key: row.Key})
+				after.Rows = append(after.Rows, rowset.Row{Key: definition.selectNewKey(operation.Kind, row)})
+			}
+		}
+		if len(before.Rows) == 0 {
+			continue
+		}
+		var earlierHash string
+		s.addArrayStatement(&before, hashKeptGenerated, nil).onRow = func(values [][]byte) { earlierHash = string(values[0]) }
+		laterHashes = append(laterHashes, func() {
+			s.addArrayStatement(&after, hashKeptGenerated, nil).onRow = func(values [][]byte) {
+				if string(values[0]) != earlierHash {
+					rows.failure = errOtherGeneratedValue
+				}
+			}
+		})
+	}
+	s.addArrayStatement(operation, byKey, nil)
+	for _, addHash := range laterHashes {
+		addHash()
+	}
+}
+
+// buildKeptValueHash returns one hash of the rows' values in the column of storeColumns that key.unchanged marks.
+func (d *tableDefinition) buildKeptValueHash(built *rowStatement, key statementKey) {
+	condition := d.addKeyCondition(built, key)
+	seed := built.addColumn(bigintColumn, rowIndexValueIndex)
+	built.description = "read the generated values of " + d.name
+	built.sql = fmt.Sprintf(`SELECT sum(hashtextextended(ROW(target.%s)::text COLLATE "C", %s)) FROM ONLY %s AS target, %s WHERE %s`,
+		d.storeColumns[strings.IndexByte(key.unchanged, 1)].QuotedName, seed, d.name, built.formatSource(), condition)
 }
 
 // selectNewKey returns the key that a row has after an Update or a Move.

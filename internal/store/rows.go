@@ -177,7 +177,7 @@ func splitRow(values []change.Value, operation *rowset.Operation, index int) []c
 }
 
 func countExpectedRows(operation *rowset.Operation, lookup lookupMethod) (rowCount int) {
-	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated {
+	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated || lookup == hashKeptGenerated {
 		return anyRowCount
 	}
 	for index := range operation.Rows {

@@ -44,6 +44,8 @@ const (
 	listComparedInputs
 	// listOtherGenerated is the statement of buildGeneratedComparison.
 	listOtherGenerated
+	// hashKeptGenerated is the statement of buildKeptValueHash.
+	hashKeptGenerated
 )
 
 func (m lookupMethod) writesRows() bool { return m <= byAddress }
@@ -144,6 +146,8 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		d.buildInputStatement(built, key)
 	case key.lookup == listOtherGenerated:
 		d.buildGeneratedComparison(built, key)
+	case key.lookup == hashKeptGenerated:
+		d.buildKeptValueHash(built, key)
 	case kind == rowset.Insert:
 		values := d.addAssignedColumns(built)
 		built.description = "INSERT into " + d.name

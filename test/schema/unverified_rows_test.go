@@ -47,6 +47,30 @@ func TestUnsentValueOfATimeZoneCausesACopy(t *testing.T) {
 	c.CompareTables(t)
 }
 
+func TestKeptGeneratedValueIsNotReplacedByAnother(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `
+		CREATE TABLE event (id int PRIMARY KEY, view_count int, moment timestamptz DEFAULT 'epoch',
+			label text GENERATED ALWAYS AS (repeat(extract(hour FROM moment AT TIME ZONE 'Asia/Seoul')::text, 9000)) STORED);
+		ALTER TABLE event ALTER label SET STORAGE EXTERNAL; INSERT INTO event VALUES (1), (2)`})
+	if !sendsGeneratedValues(t, c) {
+		t.Skip("every update copies the table")
+	}
+	generation := getGeneration(t, c, "event")
+	c.ExecPrimary(t, "UPDATE event SET view_count = 1")
+	c.CompareTables(t)
+	if actual := getGeneration(t, c, "event"); actual != generation {
+		t.Errorf("after updates with equal values the table has the generation %d, expected %d", actual, generation)
+	}
+	// A value of another input stands for one that earlier zone files have given.
+	pgtest.Exec(t, c.ConnectStore(t, 0), "UPDATE public.event SET moment = moment + '1 hour' WHERE id = 1")
+	c.ExecPrimary(t, "UPDATE event SET view_count = 2")
+	waitForCopies(t, c)
+	if getGeneration(t, c, "event") == generation {
+		t.Error("the store has changed a value that the primary has kept, and the table was not copied")
+	}
+}
+
 func TestRowWithAbbreviationIsComparedWithTheStoredValue(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, checkRowsWithAbbreviations)

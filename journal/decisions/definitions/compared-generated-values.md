@@ -50,6 +50,9 @@ and a written row that lacks one of their values is rejected, also in a shadow t
 | Keep confirming in a third session | That is the wrong answer. |
 | Copy | Chosen. It is the fallback of a row with an abbreviation, and its retries back off to 30 s. |
 
+An update also omits a generated value that it keeps out of line, while the store computes it again from inline inputs, perhaps with an updated library.
+The first version accepted that. Apply now hashes such values before and after the update, and a difference causes the copy. So does a change of such a row's key, which apply turns into a delete and an insert.
+
 **Cost.** On those sources a busy table with such a column is unreadable, and its reason names the remedies. `'UTC'` needs no zone file, and is exempt.
 
 **Test.** `TestUnsentValueOfATimeZoneCausesACopy` checks which writes copy. It changes no zone file, because the tests share their installation of PostgreSQL.
