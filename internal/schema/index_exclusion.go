@@ -39,7 +39,7 @@ type describedIndex struct {
 	Schemas, Names [][]byte
 }
 
-// A view can group by a primary key. pg_dump and JDBC need the index that a foreign key refers to. An extension's update script can name its indexes.
+// A view can group by a primary key. The planner and JDBC need the index that a foreign key refers to. An extension's update script can name its indexes.
 const describedIndexesSQL = `
 	SELECT i.oid, t.id, coalesce(stored.oid, 0), table_oid, index_name, CASE
 		WHEN i.definition ->> 'constraint' = 'p' THEN 'it is the primary key'

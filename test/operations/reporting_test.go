@@ -76,11 +76,12 @@ func TestTableNamesMatchAsUsersTypeThem(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil, "--encoding=LATIN1", "--locale=C")
 	pgtest.Exec(t, clustertest.Connect(t, server.TCPDSN()+"&client_encoding=UTF8"), `CREATE TABLE U&"geh\00e4lter" (id int PRIMARY KEY); CREATE TABLE U&"auftr\00e4ge" (id int PRIMARY KEY, U&"gr\00f6sse" int);
-		CREATE TABLE spaced (id int PRIMARY KEY); CREATE TABLE folded (id int PRIMARY KEY)`)
+		CREATE TABLE spaced (id int PRIMARY KEY); CREATE TABLE folded (id int PRIMARY KEY); CREATE INDEX U&"\00fcbrig" ON U&"auftr\00e4ge" (id DESC)`)
 	c := clustertest.Start(t, clustertest.Options{
 		PrimaryDSN:       server.TCPDSN(),
-		ReplicaArguments: []string{"--exclude-table", "gehält*, spaced,PUBLIC.Folded", "--replica-index", "CREATE INDEX by_size ON aufträge (grösse)"},
+		ReplicaArguments: []string{"--exclude-table", "gehält*, spaced,PUBLIC.Folded", "--replica-index", "CREATE INDEX by_size ON aufträge (grösse)", "--exclude-index", "üb*"},
 	})
+	expectOutput(t, []string{"indexes", "--admin-url", c.Replicas[0].AdminURL()}, 0, "0 B  public.übrig", "ON aufträge (grösse)")
 	reader := c.ConnectReplicaWithLongWait(t, 0)
 	for _, table := range []string{`U&"geh\00e4lter"`, "spaced", "folded"} {
 		if _, err := reader.Exec(t.Context(), "TABLE "+table); pgtest.GetSQLState(err) != "55000" {

@@ -14,7 +14,7 @@ Wide rows spend most of their apply time in indexes, of which a replica's reader
 
 A description does not name an index's parent, and changing the primary's functions for that would need every index described again. So a partition's index belongs to the ancestor's index with the same text.
 
-A primary key stays because views can group by it. An index that a foreign key refers to stays because a dump could otherwise not be restored.
+A primary key stays because views can group by it. An index that a foreign key refers to stays because JDBC would omit that key, and the planner could not use it. A schema dump already fails with the reason while an index is missing.
 
 The file is read in each period of maintenance. An editor can leave it empty or half written, which is valid TOML, so a file counts once it is 0.5 s old.
 The first version required two equal reads. But an empty file that invalid content followed became the last valid one, and then took effect.
