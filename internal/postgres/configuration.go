@@ -22,8 +22,14 @@ func (s *Server) GetSettings() map[string]string {
 		settings["listen_addresses"] = "127.0.0.1"
 	}
 	maps.Copy(settings, s.config.Settings)
+	if sizes := s.sizeSettings.Load(); sizes != nil {
+		maps.Copy(settings, *sizes)
+	}
 	return settings
 }
+
+// SetSizeSettings replaces some of Config.Settings. Call it before Start.
+func (s *Server) SetSizeSettings(settings map[string]string) { s.sizeSettings.Store(&settings) }
 
 // WriteConfiguration replaces postgresql.conf with GetSettings, overridden by added until the next Start.
 func (s *Server) WriteConfiguration(added map[string]string) error {

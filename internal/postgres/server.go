@@ -72,6 +72,7 @@ type Server struct {
 	// killedChildren has the process ids that the latest Kill has stopped.
 	killedChildren atomic.Pointer[[]int]
 
+	sizeSettings atomic.Pointer[map[string]string]
 	// settingsMutex guards postgresql.conf, and the arguments of WriteConfiguration and OverrideSettings.
 	settingsMutex            sync.Mutex
 	addedSettings, overrides map[string]string

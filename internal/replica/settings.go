@@ -74,8 +74,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{
 		"max_wal_senders": "0", "wal_init_zero": "off",
-		// A checkpoint, and the first scan after a mass update, cause a burst of page images. Apply stalls if that fills the buffers.
-		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/32, 64), 256)),
+		"wal_buffers": fmt.Sprintf("%dMB", chooseWALBufferBytes(postgres.GetMemoryBytes())>>20),
 		// A vacuum freezes each page that it writes, so that no later one has to write it again.
 		"vacuum_freeze_min_age": "0",
 		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.

@@ -43,6 +43,9 @@ func (n *node) killStore(cause error) {
 // startServer repeats a start that stalls, which says nothing about the data or the settings.
 // The timeout doubles, so that a wait which the kernel does not report as disk I/O cannot prevent the start for good.
 func (n *node) startServer(ctx context.Context, server *postgres.Server) error {
+	if server == n.server {
+		n.sizeStore()
+	}
 	config, processes := n.newWatchdogConfig(), inspector.New(server)
 	config.Inspector = processes
 	request := watchdog.Request{Description: "start the server", ListProcesses: processes.ListStartProcesses, IdleTimeout: watchdog.StallTimeout}

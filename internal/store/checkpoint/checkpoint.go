@@ -56,20 +56,21 @@ func IsScheduledByUser(userSettings map[string]string) bool {
 // In each period it passes the estimated duration of redo to reportRedoTime.
 func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, reportRedoTime func(time.Duration)) error {
 	sampler := walSampler{directory: filepath.Join(server.DataDirectory(), "pg_wal")}
-	var bufferCount int64
+	var bufferCount, maxWALBytes int64
 	if err := conn.QueryRow(ctx, `
-		SELECT pg_size_bytes(current_setting('wal_segment_size')),
-			pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int`).Scan(&sampler.segmentBytes, &bufferCount); err != nil {
+		SELECT pg_size_bytes(current_setting('wal_segment_size')), pg_size_bytes($1),
+			pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int`,
+		server.GetSettings()["max_wal_size"]).Scan(&sampler.segmentBytes, &maxWALBytes, &bufferCount); err != nil {
 		return fmt.Errorf("read the store's WAL settings: %w", err)
 	}
 	var chooser policy
 	// After a crash, the server's first checkpoint must leave the disk to the start of apply. The next call repeats a failed reset.
 	defer func() { _ = server.OverrideSettings(nil) }()
 	return notify.RepeatPeriodically(ctx, period, func() (err error) {
-		var observed observation
+		observed := observation{maxWALBytes: maxWALBytes}
 		var insertLSN, writeLSN int64
 		if err := conn.QueryRow(ctx, `
-			SELECT redo_lsn - '0/0', checkpoint_time, pg_current_wal_flush_lsn() - '0/0', pg_current_wal_lsn() - '0/0', pg_current_wal_insert_lsn() - '0/0'
+			SELECT redo_lsn - '0/0', greatest(checkpoint_time, pg_postmaster_start_time()), pg_current_wal_flush_lsn() - '0/0', pg_current_wal_lsn() - '0/0', pg_current_wal_insert_lsn() - '0/0'
 			FROM pg_control_checkpoint()`).Scan(&observed.redoLSN, &observed.redoStartTime, &observed.flushLSN, &writeLSN, &insertLSN); err != nil {
 			return fmt.Errorf("read the store's WAL positions: %w", err)
 		}

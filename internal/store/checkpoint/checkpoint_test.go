@@ -119,3 +119,15 @@ func TestPolicy(t *testing.T) {
 	d.observed.isWALBacklogged = false
 	d.expectSettings(period, redoLimit, overdue)
 }
+
+func TestBacklogOfImagesStopsTheCheckpointWhileTheDiskHasRoom(t *testing.T) {
+	d := &policyDriver{t: t, observed: observation{time: time.Now(), walContents: walContents{imageCount: 100_000, byteCount: 1000 << 20}, maxWALBytes: 8 << 30}}
+	d.finishCheckpointAfter(0)
+	d.observed.isWALBacklogged = true
+	d.expectSettings(period, redoLimit, "checkpoint_timeout:1d max_wal_size:1TB")
+	d.expectSettings(period, slowDiskRedoLimit, "checkpoint_completion_target:0 max_wal_size:1300MB")
+	d.observed.maxWALBytes = d.observed.byteCount
+	d.expectSettings(period, redoLimit, "")
+	d.observed.maxWALBytes, d.observed.recordCount = 8<<30, maxRecordsPerImage*d.observed.imageCount
+	d.expectSettings(period, redoLimit, "")
+}

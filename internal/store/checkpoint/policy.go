@@ -41,13 +41,15 @@ const (
 // observation is the state of the store in one period.
 type observation struct {
 	time time.Time
-	// redoLSN and redoStartTime are the start of the latest completed checkpoint.
+	// redoLSN and redoStartTime are the start of the latest completed checkpoint. The server's timeout counts from its own start if that is later, and so does the time.
 	redoLSN       int64
 	redoStartTime time.Time
 	// walContents and redoTime describe the WAL from redoLSN on.
 	walContents
 	redoTime time.Duration
 	flushLSN int64
+	// maxWALBytes is the room for WAL on the disk.
+	maxWALBytes int64
 	// isWALBacklogged is set if the WAL buffers are filling, so that apply may soon wait for the disk.
 	isWALBacklogged bool
 	// isCheckpointRunning is read only after a request.
@@ -93,7 +95,7 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 		p.overduePeriods++
 	}
 	if observed.isWALBacklogged && observed.redoTime < slowDiskRedoLimit {
-		return nil // The checkpoint is ahead of this schedule, and leaves the disk to the WAL.
+		return observed.formatPause()
 	}
 	settings := p.request.formatTrigger()
 	switch {
@@ -150,6 +152,15 @@ func (p *policy) finishCheckpoint(now time.Time) {
 		p.pageWriteTime = 0
 	}
 	p.request, p.overduePeriods, p.isPostponed = nil, 0, false
+}
+
+// formatPause returns settings under which a running checkpoint is ahead of its schedule, and so leaves the disk to the WAL.
+// The defaults only slow it down: they make it end within about a quarter of max_wal_size, which the images that its start causes can exceed.
+func (o *observation) formatPause() map[string]string {
+	if !o.isMostlyImages() || o.byteCount >= o.maxWALBytes {
+		return nil
+	}
+	return map[string]string{"checkpoint_timeout": "1d", "max_wal_size": "1TB"}
 }
 
 // formatTrigger returns a setting under which a checkpoint is due. It prefers the timeout, because a checkpoint

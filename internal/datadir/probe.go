@@ -1,0 +1,34 @@
+package datadir
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// probeBlockBytes are written between two flushes.
+const probeBlockBytes = 32 << 20
+
+// ProbeWrites writes a file without a name in directory, and returns how many of maxBytes were durable after about timeLimit.
+func ProbeWrites(directory string, maxBytes int64, timeLimit time.Duration) (writtenBytes int64, err error) {
+	file, err := os.CreateTemp(directory, "probe")
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	// The page cache's allocations can be slower than the disk. Not every file system can bypass it.
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	block := make([]byte, 4<<20)
+	_, _ = rand.Read(block) // It never fails. A file system could compress zeros.
+	err = os.Remove(file.Name())
+	for deadline := time.Now().Add(timeLimit); err == nil && writtenBytes < maxBytes && time.Now().Before(deadline); writtenBytes += probeBlockBytes {
+		for count := 0; count < probeBlockBytes/len(block) && err == nil; count++ {
+			_, err = file.Write(block)
+		}
+		err = errors.Join(err, file.Sync())
+	}
+	return writtenBytes, err
+}
