@@ -9,17 +9,19 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/storefiles"
 	"slipstream/internal/testsupport"
 )
 
 // imitateEarlierStore moves a type below FirstStoreOID. The store then assigns no OIDs, like one of release bbbd2b3.
+// A store in memory would lose that change at its next start.
 func imitateEarlierStore(t *testing.T, c *clustertest.Cluster) {
 	pgtest.Exec(t, c.ConnectStore(t, 0), "SELECT slipstream.renumber_type(t, ARRAY[oid, typarray], '{90000,90001}') FROM pg_type t WHERE oid = 'slipstream.object'::regtype")
 }
 
 func TestEarlierStoreServesOnlyThePrimaryOIDs(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{StoreMedium: storefiles.Disk})
 	checkType := func(name string, expectedSeedCount uint64) {
 		t.Helper()
 		c.AwaitReady(t)
@@ -59,7 +61,7 @@ func TestEarlierStoreServesOnlyThePrimaryOIDs(t *testing.T) {
 func TestStartRenumbersTheTypesOfAnEarlierStore(t *testing.T) {
 	t.Parallel()
 	const valuesSQL = "SELECT string_agg(array_send(moods)::text, ' ' ORDER BY id) FROM tagged"
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{StoreMedium: storefiles.Disk})
 	imitateEarlierStore(t, c)
 	c.ExecPrimary(t, `CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE tagged (id int PRIMARY KEY, moods mood[]); INSERT INTO tagged VALUES (1, '{sad}');
 		CREATE TABLE plain (mood mood PRIMARY KEY); INSERT INTO plain VALUES ('sad')`)
