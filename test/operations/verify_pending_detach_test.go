@@ -11,6 +11,7 @@ func TestVerifyAcceptsAPendingDetach(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id);
 		CREATE TABLE expired PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1)`})
+	pgtest.Exec(t, c.ConnectReplica(t, 0), "SET slipstream.max_staleness = off; BEGIN; TABLE event") // The store retains the link for it.
 	reader, detacher := c.ConnectPrimary(t), c.ConnectPrimary(t)
 	pgtest.Exec(t, reader, "BEGIN; LOCK event IN ACCESS SHARE MODE")
 	detacherPID, result := detacher.PgConn().PID(), detacher.PgConn().Exec(t.Context(), "ALTER TABLE event DETACH PARTITION expired CONCURRENTLY")
