@@ -31,11 +31,11 @@ const verifySQL = "SELECT * FROM slipstream.describe_transaction($1)"
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
 type block struct {
 	session *session
-	// lease, startedAt and isStarved are set before the block is stored in session.block.
-	isStarved    bool
-	lease        *snapshot.Lease
-	startedAt    time.Time
-	interruption atomic.Pointer[interruption]
+	// lease, startedAt and the results of conflictHistory are set before the block is stored in session.block.
+	isStarved, wasInterrupted bool
+	lease                     *snapshot.Lease
+	startedAt                 time.Time
+	interruption              atomic.Pointer[interruption]
 
 	// isImportable is set on a staging block that has taken no snapshot, and so can become the reading block.
 	isImportable bool
@@ -272,7 +272,7 @@ func (s *session) acquireBlock(requirement snapshot.FreshnessRequirement) *block
 	if s.hasError {
 		return nil
 	}
-	next := &block{session: s, isStarved: s.transaction.conflicts.isStarved()}
+	next := &block{session: s, isStarved: s.transaction.conflicts.isStarved(), wasInterrupted: s.transaction.conflicts.interruptionCount > 0}
 	if next.lease = s.server.config.Publisher.TryAcquire(requirement, next); next.lease == nil {
 		if s.releaseLocks(); s.hasError {
 			return nil

@@ -16,7 +16,8 @@ const (
 	starvedGraceTime        = 3 * time.Second
 )
 
-// repeatableGraceTime is the age from which a query that can run again is not worth waiting for. All tables can be waiting.
+// repeatableGraceTime is the age from which a query that can run again is not worth waiting for, because all tables can be waiting.
+// Its repetition gets none.
 const repeatableGraceTime = 50 * time.Millisecond
 
 // conflictHistory holds the conflicts of a transaction's first query. Each wait for one cause is limited. Their number and
@@ -125,7 +126,7 @@ func (s *Server) RepeatReader(processID uint32) (isInterrupted bool) {
 		return false
 	}
 	blocking := reader.block.Load()
-	if isInterrupted = blocking.getLease() != nil && !blocking.isStarved && time.Since(blocking.startedAt) >= repeatableGraceTime &&
+	if isInterrupted = blocking.getLease() != nil && !blocking.isStarved && (blocking.wasInterrupted || time.Since(blocking.startedAt) >= repeatableGraceTime) &&
 		reader.isExecuting.Load() && reader.attempt.isRepeatable.Load(); isInterrupted {
 		blocking.Interrupt(snapshot.ErrConflict)
 	}

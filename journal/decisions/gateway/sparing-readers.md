@@ -43,6 +43,7 @@ New readers still wait for the copy, now for 5 s. The copy's vacuum must not tru
 | Defer every change that a running query blocks | Not built. During each such deferral, later queries with computed SQL would fail in unrelated transactions. |
 | **Chosen:** defer only for a longer setting or a starved query | Other tables stay fresh, and a 1.5 s query finishes during endless `ALTER TABLE`. |
 | **Also chosen:** do not wait for a query that can run again | For `ADD COLUMN` above, the maximum lag fell from 370 to 221 ms on pgoutput and from 324 to 202 ms on wal, and the table's unavailability from 1.4 to 0.5 s and from 1.3 to 0.1 s. The later build also had a faster reconciler. |
+| **Also chosen:** do not wait 50 ms for its repetition either | For a series of detaches and drops beside a default partition, the maximum lag in alternating runs was 300, 300 and 264 ms without it, and 188, 378 and 217 ms with it. That is within the noise of a shared machine. |
 
 **Wrong guesses.**
 
