@@ -30,7 +30,9 @@ var (
 func TestReplicasAnswerAsStandby(t *testing.T) { runEpisodes(t, (*episode).run) }
 
 // runEpisodes calls run with an episode of each source and seed, and bounds their refusals.
-func runEpisodes(t *testing.T, run func(*episode)) {
+func runEpisodes(t *testing.T, run func(*episode)) { runFirstEpisodes(t, *seedCount, run) }
+
+func runFirstEpisodes(t *testing.T, episodeCount uint64, run func(*episode)) {
 	testsupport.SkipIfShort(t)
 	var mutex sync.Mutex
 	var total tally
@@ -42,7 +44,7 @@ func runEpisodes(t *testing.T, run func(*episode)) {
 		}
 	})
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		for seed := *firstSeed; seed < *firstSeed+episodeCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				var replicaArguments []string

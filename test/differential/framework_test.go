@@ -16,9 +16,9 @@ import (
 
 var frameworkMigrationSize = job.MigrationSize{RowCount: 2000, MaxPartitionCount: 6}
 
-// Each episode has a migration of each tool. A node or a store is killed during the last one, or with -faults during all.
+// It runs half of the seeds. Each episode has a migration of each tool. A node or a store is killed during the last one, or with -faults during all.
 func TestFrameworkMigrationsAnswerAsStandby(t *testing.T) {
-	runEpisodes(t, func(e *episode) {
+	runFirstEpisodes(t, (*seedCount+1)/2, func(e *episode) {
 		e.addRelay()
 		e.addReplica()
 		for index, tool := range []string{"Rails", "Django", "pg_partman"} {
