@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/configerror"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
 	"slipstream/internal/scheduling"
@@ -86,7 +87,7 @@ func newReplicaCommand() *cobra.Command {
 			return err
 		}
 		if config.Schema.ReloadIndexes, err = followIndexOptions(command, indexOptions, config.Logger); err != nil {
-			return usageError{err}
+			return configerror.Wrap(err)
 		}
 		configureRuntime()
 		relaxTimers()
