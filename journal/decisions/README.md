@@ -122,6 +122,7 @@
 - [A lost disk beside a long transaction](seeding/lost-disk.md)
 - [Seeds and table copies that resume](seeding/resumable-copies.md)
 - [Seeding and table copies](seeding/seeding.md)
+- [Several writers for one table](seeding/several-writers.md)
 - [Comparing a replica with the primary at one position](seeding/verify.md)
 
 ## Sources
