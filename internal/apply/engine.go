@@ -65,7 +65,7 @@ type Config struct {
 	// that their fixed costs take, and delays nothing while records arrive less often.
 	BatchInterval time.Duration
 	// ParallelBatchChanges is batch.Limits.MinDividedWeight. Lower it if processors are idle and each millisecond
-	// counts: 1 saves a tenth of the lag, for 15% more CPU time (journal/decisions/apply/cost-per-batch.md).
+	// counts: 1 saves about 0.5 ms of lag, for 15% more CPU time (journal/decisions/apply/cost-per-batch.md).
 	ParallelBatchChanges int
 	// GetCPUPressure, if set, returns a value from 0 (processors are idle) to 1 (none is). Under
 	// pressure, batches are less frequent and use fewer sessions.

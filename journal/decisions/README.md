@@ -13,6 +13,7 @@
 
 - [Coordination between the leader and the workers](apply/apply-coordination.md)
 - [Applying a batch on several connections without a flush](apply/batch-lanes.md)
+- [The CPU time of a batch, and the lag on a saturated machine](apply/cost-per-batch.md)
 - [Deferring mass DDL](apply/deferred-schema-changes.md)
 - [The floor of the lag, and the CPU time per change](apply/lag-floor.md)
 - [Values of 1 to 200 MB](apply/large-values.md)

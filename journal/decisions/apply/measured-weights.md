@@ -11,7 +11,7 @@ On the 8-core machines the primary, a standby and the replica share the processo
 
 | Question | Choice | Alternatives, not built |
 |---|---|---|
-| The cost of a row | Each round trip corrects the estimates of its tables. The lower of the last two counts, so that one stall of the disk does not cause a two-phase commit. | A flush message after each statement, to time it alone. A cost for each index method: indexes are built in the background, and a cold cache would go unnoticed. |
+| The cost of a row | Each round trip corrects the estimates of its tables. The lower of the last two counts, so that one stall of the disk does not cause a two-phase commit ([later made stricter](cost-per-batch.md)). | A flush message after each statement, to time it alone. A cost for each index method: indexes are built in the background, and a cold cache would go unnoticed. |
 | A table without a measurement | A commit of 625 rows is partitioned, and a stream whose first chunk is not full gets more workers. | Interrupting a slow first step. |
 | What the relay withholds | At most about 0.3 s of a transaction's work. pgoutput still withholds 1 MB in the server. | Decoding pgvector's types from the WAL. Types are recognized by name, which another extension may share. |
 | Transactions with the same rows | A medium stream that no worker has begun joins a batch, which is partitioned by key and merges them. | Tracking the keys of all queued commits: one more hash of each key, and such a chain would still commit one transaction at a time. |
