@@ -39,7 +39,8 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	for _, table := range tables {
 		group.Go(func() (err error) {
 			if table.hasRows() {
-				err = l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE, TRUNCATE false) "+table.QualifiedName()))
+				err = l.ignoreSchemaChange(pool.execute(ctx, "VACUUM (FREEZE, TRUNCATE false) "+table.QualifiedName()))
+				l.config.Progress.addWork(table.getStepWork())
 			}
 			if err == nil && !table.isChanged.Load() {
 				l.recorder.add(table.newRecord(stageFinished))
@@ -90,14 +91,17 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 	group, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		group.Go(func() error {
-			if err := l.runStep(indexCtx, pool, table, statement); !pgclient.IsDefinitionFailure(err) {
+			if err := pool.execute(indexCtx, statement); !pgclient.IsDefinitionFailure(err) {
 				return err
 			}
 			return nil
 		})
 	}
+	err := group.Wait()
+	// The builds run together, so the end of the first one says nothing about the remaining time.
+	l.config.Progress.addWork(int64(len(l.indexStatements[table.ID])) * table.getStepWork())
 	// Statistics of an empty table would make the planner scan it sequentially after it has grown.
-	if err := group.Wait(); err != nil || !table.hasRows() {
+	if err != nil || !table.hasRows() {
 		return err
 	}
 	return l.ignoreSchemaChange(schema.IgnoreRowFailure(pool.execute(ctx, "ANALYZE "+table.QualifiedName())))
@@ -128,8 +132,3 @@ func (l *loader) ignoreSchemaChange(err error) error {
 }
 
 func (t *tableLoad) hasRows() bool { return t.Statistics.TotalBytes > 0 && !t.isChanged.Load() }
-
-func (l *loader) runStep(ctx context.Context, pool *storePool, table *tableLoad, statement string) error {
-	defer l.config.Progress.addWork(table.getStepWork())
-	return pool.execute(ctx, statement)
-}

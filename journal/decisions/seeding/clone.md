@@ -47,8 +47,6 @@ need 1.1 to 1.7 GB/s with no start-up at all. Per byte, the transfer is 1.6 to 2
 | Those, with `sync_file_range` after each block | 2.7; 3.3; 3.2 | Within the noise |
 | A buffer of 256 KiB below TLS | 3.1; 2.5; 2.6, against 2.9; 2.9; 2.7 | Removed: it saved 4% of the peer's 1.4 CPU-s per GB, and 7% of the receiver's 1.9. |
 
-Compression was not tried. 1 TB an hour needs 2.2 Gbit/s without it.
-
 A replica that has to seed again keeps its files and sends each block's hash. Seconds until it served, for 2.2 GB:
 
 | Start | Seconds | Received |
@@ -64,6 +62,33 @@ Seven replicas of 0.7 GB that started at once beside one peer were ready after 1
 
 The effect of slowing down for a stale peer is not shown. With all nodes on three CPUs at 15,000 bookings/s, the peer's staleness stayed under the threshold: 0.27, 0.47 and 0.26 s, and 0.35, 0.32 and 0.31 s
 in a build that never slows down. Four runs at 35,000 did not finish within 2 min, in either build. The table above predates the present condition.
+
+## Long and slow links
+A stream waits a round trip for each block of 2 MiB, so eight streams cannot exceed 168 MB/s at 100 ms. And 1 TB an hour needs 2.2 Gbit/s without compression.
+
+| Option | Verdict |
+|---|---|
+| Several requests in flight on each stream | Not built. A torn page's retry and the comparison with an old block would need a queue of buffers, and one TCP window would still limit each stream. |
+| **Another stream while the round trip is over a quarter of a block's time,** up to 40 | Chosen. A full link, a slow disk or a lagging peer lengthens the blocks and stops the growth. |
+| Skipping each page's hole | Not built. Pruning leaves old bytes there, which the checksum covers. The receiver could not write less either: the hole is in the middle of 8 KiB and rarely covers a block of the file system. |
+| Always zstd | Rejected: about 5 more CPU-s for each GB, mostly on a serving peer, for no gain on a fast network. |
+| **zstd while the wait for the network that it saves exceeds the wait for an encoder** | Chosen |
+
+1.2 GB with a fillfactor of 70, both sides on 4 shared cores, through a proxy with that delay and rate and a window of 3 MB for each connection. It has no loss and no slow start. The rate is that of the files, between 25% and 95% of the transfer.
+
+| Link | Before, MB/s | More streams alone | With compression | Sent, GB |
+|---|---|---|---|---|
+| Loopback | 1,058; 867; 897 | 1,403; 935; 1,024 | 870; 993 | |
+| 100 ms, 10 Gbit/s | 152; 155; 153 | 670; 683; 661 | 687; 518 | 1.11; 0.91 |
+| 100 ms, 1 Gbit/s | 122; 123; 124 | 134; 126; 126 | 374; 296 | 0.44; 0.52 |
+
+So both links reach 1 TB an hour, which is 278 MB/s. The handshakes, the first blocks and the requests of a round add about 2.5 s at 100 ms.
+
+**Wrong guess:** that the time from a block's first byte to its last measures the network. A block waits in the link's queue and then arrives at the full rate, so the first version compressed little but its probes,
+and is the middle column. The measure is now the whole request without the source's time and the round trip.
+
+On one disk, neither change helps towards half of `pg_basebackup`'s time: at 3,000 bookings/s, a clone of 1.9 GiB took 4.4 s and a standby of 1.1 GiB 3.3 s. The store's extra room is limited to half of `shared_buffers`,
+and to 7% for the other tables, so the ratio of the bytes falls with the size. About 1.3 s of the clone follows its transfer.
 
 ## At 5 TB
 Nothing above 4.3 GB was run. These are estimates.

@@ -47,7 +47,7 @@ One loader now spans the snapshots, and passes on only the paused tables.
 | `TRUNCATE`, point `pg_class` at the old files, `COPY FREEZE`, `ROLLBACK` | Chosen. Frozen rows are visible although their transaction has aborted. A checkpoint in the background makes them durable, and a resumed seed cuts the files to the recorded lengths. |
 
 An empty page after each piece keeps the next one from rewriting a recorded page without WAL. The crash tests passed without it, because a killed store loses that buffer, so a test of the pages checks it.
-The TOAST index cannot be cut, and is rebuilt after a crash. This design still has one writer for each table.
+The TOAST index cannot be cut, and is rebuilt after a crash. This design had one writer for each table, and [was replaced](several-writers.md).
 
 ## What a second reading found
 

@@ -39,7 +39,42 @@ its three index builds, and with the snapshot still open. The page writer has no
 
 ## Measurements
 
-MEASUREMENTS
+PostgreSQL 18, one table with 264 bytes a row and three indexes, without load. The primary, the relay and the replica shared 4 cores of a busy machine and its disk. Seconds until `/readyz`, run alternately.
+
+| Database | Before | After | `pg_basebackup` | CPU-s before; after | Written, GB | Go's peak, MB |
+|---|---|---|---|---|---|---|
+| 1.3 GB | 13.7; 13.6; 10.5 | 8.6; 9.4; 7.2 | 2.5; 2.2; 2.0 | 18 to 28; 18 to 26 | 1.47 | 89 to 99 |
+| 3.9 GB | 29.6 | 14.2; 17.4 | 4.7 | 67; 43 to 53 | 4.15 | 97 to 103 |
+| 150 tables of 3 MB | 8.5; 9.4 | 8.6; 8.1 | | 20 to 25; 21 | 1.18 | 165 |
+| 0.6 GB of compressed TOAST values | 29.6; 23.0 | 9.0; 8.8 | | 32 to 37; 25 to 27 | 1.94 before, 0.75 after | 111 to 116 |
+
+| Change alone | Gain |
+|---|---|
+| The page writer, 2.4 GB | 36.1 s before; 24.9, 26.3 and 22.7 s after, with the read-back still in place |
+| No read-back | Not timed alone. It was 8.3 s of one backend beside the index builds of those runs, and ended a second after them. |
+| 1 GB instead of 256 MB for each sort, 3.9 GB | Index builds of 5.8 and 6.8 s against 5.8 and 8.1 s: within the noise. It is kept because a larger table then merges fewer runs. |
+| More sort workers and concurrent builds | Not measurable on 4 cores |
+
+A kill of the replica and its store at 89% of the rows resumed at 64%, which lost about 2 s of copying. 600 rows were updated meanwhile, and `verify` found the table equal.
+
+**The goal of `pg_basebackup`'s time is missed on 4 cores, by a factor of 3 to 4.** The roofline is CPU time: a backup copies pages, and a seed sends, parses and sorts every row, for 11 to 14 CPU-s a GB.
+For 3.9 GB that is 11 s on 4 cores, plus 2 s for `initdb`, the schema and the restart. The best run took 14.2 s. A little over half is the copy, on both sides, and the rest the index builds.
+
+With enough cores, three limits remain: those 2 s; the eight connections on which a seed may read the primary; and the index builds, which cannot begin before their table's last row and end in a merge by one process.
+
+## At 5 TB
+
+From 1.3 to 3.9 GB, the bytes were linear, Go's memory was constant, and the time grew less than the size. These are estimates, for the same rows.
+
+| Item | Size |
+|---|---|
+| CPU | 55,000 to 70,000 s, the primary's part included. The sorts add a logarithmic factor. |
+| Copy of 4.1 TB of rows | 2.6 h at the 430 MB/s that 4 cores reached for both sides; 9 h on a volume of 125 MiB/s |
+| Snapshots and records | 32 and 2,400 at that rate. A crash costs up to 4 s of copying, or the running index builds. |
+| Index builds | The table is read once more from disk, by builds that share a scan. Their sorts write and read about the indexes' size, 0.9 TB, in temporary files, for which the check of the free space does not account. |
+| Written | 5 TB, plus those files |
+| Go's memory | 4.5 MB for each of the eight workers, and 100 bytes for each of 250,000 ranges |
+| Visibility map | 125 MB, written once |
 
 ## A table copy on a running replica
 
