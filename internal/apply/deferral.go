@@ -25,6 +25,8 @@ const (
 	tableWork = 2 * time.Millisecond
 	// minSeriesCommits exceeds the audits that follow one command.
 	minSeriesCommits = 6
+	// seriesCommitWork bounds the time that is assumed for each waiting commit of a series. It is that of a command on one table.
+	seriesCommitWork = 11 * time.Millisecond
 	// maxRepetitions is the number of times that a transaction can discard its own rows without counting as a loop.
 	maxRepetitions = 4
 	// maxDeferredCommitBytes bounds the leader's work on one deferred commit, and maxDeferredBytes the queue's memory.
@@ -156,7 +158,7 @@ func (e *Engine) mayDefer(position change.Position) bool {
 
 // needsDeferral reports whether a transaction that changes the catalog would keep the leader for too long, alone or as part of a series.
 func (e *Engine) needsDeferral(outline commitOutline) bool {
-	roundWork := e.round.schemaWork + time.Duration(e.round.catalogCommitCount)*outline.work
+	roundWork := e.round.schemaWork + time.Duration(e.round.catalogCommitCount)*min(outline.work, seriesCommitWork)
 	isInSeries := e.round.catalogCommitCount >= minSeriesCommits && roundWork > e.config.MaxSchemaWork
 	return e.deferral != nil || outline.work > e.config.MaxSchemaWork || isInSeries || outline.isBlocked
 }
