@@ -46,6 +46,7 @@
 - [The last deadlocks of schema capture](capture/capture-deadlocks.md)
 - [Direct writes to the primary's catalogs](capture/catalog-audit.md)
 - [Concurrent DDL: old snapshots and deadlocks](capture/concurrent-ddl.md)
+- [The cost of DDL on partitioned tables](capture/cost-of-ddl.md)
 - [A heartbeat proves that capture was intact](capture/fail-closed.md)
 - [Tables without a usable key get REPLICA IDENTITY FULL](capture/keyless-tables.md)
 - [Migrations in a schema of 10,000 tables](capture/large-schemas.md)
