@@ -269,7 +269,9 @@ func (p *scopePlanner) addOtherEntry(ctx context.Context, e *description.Entry, 
 	case description.ClassBuiltinPrivileges:
 		isDeferrable = isUnchanged
 	case description.ClassLabel, description.ClassCheck: // A later change of a label would outdate the rows of a load.
-		isDeferrable = isUnchanged || e.Origin != nil && p.typeCreations[e.Parent] == e.Origin
+		isDeferrable = isUnchanged || e.Origin != nil && p.typeCreations[e.Parent] == e.Origin ||
+			// An enum in the scope is new, so all its users are in the scope too. A rename also emits ClassRelabel, which is not deferrable.
+			e.Class == description.ClassLabel && e.Mode == description.ModeSet && p.isInScope(description.ClassType, e.Parent)
 	case description.ClassType:
 		kind := string(e.Definition["kind"])
 		if isNew && !isInScope && (kind == `"e"` || kind == `"d"`) {

@@ -55,6 +55,8 @@ var deferredMigrations = []string{
 	"ALTER TABLE renamed RENAME TO new_name; DROP TABLE dropped; TRUNCATE truncated, \"Quoted Name\", public.user",
 	"CREATE SCHEMA role_1 AUTHORIZATION role_1; CREATE TABLE role_1.hidden AS SELECT 2 AS id; CREATE VIEW new_view AS TABLE other",
 	"CREATE TYPE mood AS ENUM ('calm'); CREATE FUNCTION new_function() RETURNS mood RETURN 'calm'::mood; CREATE TABLE created (id serial PRIMARY KEY, mood mood)",
+	"ALTER TYPE mood ADD VALUE 'glad'",
+	"INSERT INTO created (mood) VALUES ('glad')",
 	"CREATE OR REPLACE FUNCTION get_rate() RETURNS int STABLE RETURN 2",
 	"REVOKE SELECT ON revoked FROM role_1; ALTER TABLE restricted ENABLE ROW LEVEL SECURITY; INSERT INTO created (mood) VALUES ('calm')",
 	"ALTER TABLE sales.event ALTER amount TYPE numeric USING amount / 2.0; ALTER TABLE generated ALTER amount TYPE bigint",

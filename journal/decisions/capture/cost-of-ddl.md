@@ -54,6 +54,10 @@ Three alternating runs, in milliseconds. "Plain" is another database of the same
 The p99 lag exceeds 250 ms at 1,000 rewritten partitions (0.58 s: the leader parses the payloads to find their scope), in series of `CREATE TABLE` (0.3 to 0.5 s), and on pgoutput, which awaits the audit (0.3 to 0.85 s).
 A column change on 64 partitions is no longer deferred, so the other tables wait about 0.1 s for it, not 0.04.
 
+Three unseen migrations of `bench jobs` at 300 bookings a second, on the same three CPUs, all missed the primary's goal: 0.26, 7.8 and 10.7 s against 0.07, 1.3 and 0.5.
+New foreign keys and `NOT NULL` constraints still need each partition's whole description. In one, an `ADD VALUE` followed a rewrite of 1,000 partitions, and all tables waited 12 s for the queue.
+That is now deferred if the enum is new in the same deferral. For an older enum it is not.
+
 ## Wrong guesses
 
 - That shorter descriptions would also speed up the replica. Its time was in round trips that did not depend on them.
