@@ -81,29 +81,30 @@ func (r *reconciler) attachBesideRetainedPartition(ctx context.Context, parent *
 	return attach()
 }
 
-// retainedPartition is a row of slipstream.retained_partition.
-type retainedPartition struct {
-	ChildOID, Xmin uint32
+// retainingParent identifies one version of the rows of a parent in slipstream.retained_partition.
+type retainingParent struct {
+	OID, Xmin uint32
 }
 
-// partitionReleaser holds, for each retained partition, a plan epoch whose snapshots include that version of its row.
-type partitionReleaser map[retainedPartition]uint64
+// partitionReleaser holds, for each of those, a plan epoch whose snapshots include it.
+type partitionReleaser map[retainingParent]uint64
 
-// releaseUnusedPartitions releases those that no snapshot in use precedes.
+// releaseUnusedPartitions releases those that no snapshot in use precedes. A parent's share one transaction, because
+// PostgreSQL reads its partitions only once more if one loses its bound meanwhile.
 func (epochs partitionReleaser) releaseUnusedPartitions(ctx context.Context, s session, snapshots SnapshotControl) error {
-	retained, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[retainedPartition], "SELECT child_oid, xmin FROM slipstream.retained_partition")
+	retained, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[retainingParent], "SELECT DISTINCT parent_oid, xmin FROM slipstream.retained_partition")
 	if len(retained) == 0 || snapshots == nil {
 		clear(epochs)
 		return err
 	}
 	oldest, latest := snapshots.GetPlanEpochs()
-	for _, partition := range retained {
-		if epochs[partition] = cmp.Or(epochs[partition], latest); epochs[partition] > oldest {
+	for _, parent := range retained {
+		if epochs[parent] = cmp.Or(epochs[parent], latest); epochs[parent] > oldest {
 			continue
 		}
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			return s.exec(ctx, `SELECT slipstream.release_partition(parent_oid, child_oid, 'ACCESS SHARE')
-				FROM (SELECT * FROM slipstream.retained_partition WHERE child_oid = %d AND xmin = '%d' FOR UPDATE) locked`, partition.ChildOID, partition.Xmin)
+				FROM (SELECT * FROM slipstream.retained_partition WHERE parent_oid = %d AND xmin = '%d' FOR UPDATE) locked`, parent.OID, parent.Xmin)
 		}))
 	}
 	return err

@@ -107,6 +107,11 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		pgtest.Exec(t, late, "ROLLBACK")
 		checkCurrent(late, onlineSummarySQL, onlineSummarySQL)
 		pgtest.Exec(t, holding, onlineSummarySQL+"; COMMIT")
+		const releasedSQL = "FROM pg_class WHERE relname IN ('scan_2', 'scan_3') AND relpartbound IS NULL"
+		pgtest.WaitUntil(t, "both partitions are released", func() bool { return pgtest.QueryValue[int](t, store, "SELECT count(*) "+releasedSQL) == 2 })
+		if count := pgtest.QueryValue[int](t, store, "SELECT count(DISTINCT xmin::text) "+releasedSQL); count != 1 {
+			t.Errorf("%d transactions have released the partitions of one parent, expected 1", count)
+		}
 		c.ExecPrimary(t, "ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
 		c.WaitUntilCaughtUp(t)
 

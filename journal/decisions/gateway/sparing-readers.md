@@ -48,6 +48,7 @@ New readers still wait for the copy, now for 5 s. The copy's vacuum must not tru
 **Wrong guesses.**
 
 - Maintenance had no access to the snapshots, took "no epoch" for "no reader", and released a link early. An older transaction then lacked that partition's rows. The test now waits for a round of maintenance.
+- Each link was released in its own transaction. With 75 detaches beside four readers, one read in about 9,000 failed with "missing relpartbound": PostgreSQL retries that race only once.
 - A query became repeatable only with the response to its snapshot's import. The cancel request of an interruption can hit that import, and about one repetition in 60 that met a deferral then failed.
 
 **Not solved.** `ATTACH PARTITION` of a table with rows still fails an older transaction's later query of the parent. PostgreSQL has no link that only newer snapshots see. An empty table needs none.
