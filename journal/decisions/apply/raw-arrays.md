@@ -29,6 +29,9 @@ A replica needed 3.3 times a standby's CPU time for `bench orders` without its r
 Relative to the primary's time, raw arrays alone save 3% of the store's time for a row, which is within the noise, and ranges a further 10%. The figures for a row include the idle replica's time.
 In the profile of orders, kept values lowered pglz from 6.4% to 4.2%. An insert of raw arrays logs more WAL than `COPY`: the replica wrote 30 MB/s instead of 27.
 
+A backlog of 400,000 bookings took 11.9, 15.7 and 17.0 µs each without the changes, and 12.1, 14.5 and 14.2 with them.
+Beside a rebill of 500,000 rows, at 600 orders/s, a9fcfc66 needed 2.39 and 2.38 times a standby's CPU time, and 6c29dda6 2.14 and 2.04. The latter also has other changes to apply.
+
 **Both goals were missed:** 1.5 times a standby, and 3.7 µs. The searches of indexes and buffers alone cost more than the standby's whole replay, which has the page of each entry in its WAL.
 
 ## Options that were dropped
