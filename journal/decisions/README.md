@@ -148,6 +148,7 @@
 - [A store in memory, made durable by a base image and the change log](store/store-in-memory.md)
 - [The store's cost per row](store/store-row-cost.md)
 - [When the store vacuums](store/store-vacuum.md)
+- [The work that visits all data, at 5 TB](store/terabytes.md)
 - [Hangs outside apply, and stalls that are none](store/whole-life-watchdog.md)
 
 ## Testing

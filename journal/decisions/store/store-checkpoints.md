@@ -133,6 +133,32 @@ Failures on the way:
 - A fast disk once counted as slow, after a crash under a rebill, and the next hang had 15 s of redo. The allowance now needs a WAL that is mostly images, and a measured rate.
 - An immediate checkpoint, which only the watchdog requests, followed a slow one. With the one that it made due, it saturated the disk for 85 s. The watchdog now skips it above 1.5 GB of WAL.
 
+## Fifth attempt: a real pause, and room for the burst
+The indexed load above still made a slow disk refuse reads. These are single runs on three shared CPUs that also ran the primary, with a control group's limit on writes, which does not cover the kernel's own writeback.
+
+**The pause was none.** Under the default settings a checkpoint has to end within 1.9 GB of WAL, and its images alone are 1.4 GB. So it kept writing beside the WAL. A pause now lifts both limits.
+**Full WAL buffers stall apply for longer than the disk lacks.** One flush takes all pending WAL, and the lag rose by 2 s in 2 s meanwhile. The buffers must not fill at all.
+
+20,000 updates a second saturated the CPUs, so the options were compared at 10,000 and 70 MiB/s, with an earlier start of the checkpoint:
+
+| Variant | Highest lag at the checkpoint, s |
+|---|---|
+| 1 GB of WAL buffers | 5.5 |
+| The pause | 5.9 |
+| The pause, and `wal_compression=zstd` while the disk is slow | 3.4, and 6.8 at 20,000 a second, for lack of CPU time |
+| **The pause and 1 GB** | **0.4** |
+
+So the earlier verdict on larger buffers came from the missing pause. They add 0.45 s to each start and more page faults to each backend, so only a slow disk gets them. They cannot change while the store runs, so the replica measures the disk once, before its first start.
+
+| 15,000 a second at 125 MiB/s | Highest lag at a scheduled checkpoint, s | Redo; fresh again after a kill under load at an estimate of 16.5 s |
+|---|---|---|
+| Before | 2.8 | 18 s; 46 s |
+| Now, three runs | 0.1; 0.2; 0.2 | 13.5 s; 30 s |
+
+The first seconds after a start, with empty buffers, had up to 2.0 s, and one checkpoint before the policy had learned the speed of the disk 1.4 s. The 10 s bound still does not hold under this load. A larger set of hot pages, or a machine with under 16 GB, can still fill the buffers.
+
+The same runs showed that the first checkpoint after a clean restart began late by the time for which the store had been down: the server counts its timeout from its own start.
+
 ## Runs before segments were the default
 3 replicas, 5M rows; p50 / p99 / max in milliseconds. § marks a run during which the host took 3 or more cores away.
 The primary held its rate in each run, and no read was refused. The runs of 284627f alternated with the first four.
