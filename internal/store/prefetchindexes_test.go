@@ -3,9 +3,11 @@ package store
 import (
 	"testing"
 
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/watchdog"
 )
 
 func TestPrefetchSearchesTheIndexesThatReceiveEntries(t *testing.T) {
@@ -46,4 +48,25 @@ func TestPrefetchSearchesTheIndexesThatReceiveEntries(t *testing.T) {
 			t.Errorf("%s: %d searches, expected %d", name, searchCount, testCase.expectedCount)
 		}
 	}
+}
+
+// An uncommitted row with the same key stands in for the disk.
+func TestEarlyInsertsArePrefetched(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, "CREATE TABLE account (id text PRIMARY KEY, value text)")
+	writer, blocker := f.writeParts(ctx, 1)[0], f.server.Open(t)
+	writer.store.prefetcher.isWaitingForRead = func(watchdog.ProcessID) bool { return true }
+	insert := commit.EarlyInsert{Position: 1, Table: f.defineAccountTable(writer).newTable(1)}
+	for id := range byte(26) {
+		key := change.Tuple{}.AppendData([]byte{'a' + id})
+		insert.Rows = append(insert.Rows, rowset.Row{Key: key, Values: append(change.Tuple{}, key...).AppendNull()})
+	}
+	pgtest.Exec(t, blocker, "BEGIN; INSERT INTO account VALUES ('a')")
+	result := make(chan error, 1)
+	go func() { result <- writer.CommitInserts(ctx, []commit.EarlyInsert{insert}) }()
+	pgtest.WaitUntil(t, "a prefetch session has started", func() bool {
+		return pgtest.QueryValue[bool](t, f.conn, "SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name LIKE '%-prefetch'")
+	})
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	f.require(<-result)
 }

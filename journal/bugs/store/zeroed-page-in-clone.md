@@ -16,7 +16,7 @@ A page that was zeroed on the peer's disk before its scrub had first read it rea
 
 A row's index entry outlives the row, and a scan that meets the zeroed page only marks the entry as dead. So a page that no entry of a complete B-tree names has no row. The links between the index's own pages show that it has lost none.
 
-A table without such an index is copied from the primary, whether or not it is damaged. So a large table without any index often makes each clone read the primary. If the table is a catalog or one of the store's own, the clone is rejected and the logical seed reads only the primary.
+A table without such an index is copied from the primary, whether or not it is damaged. That is rare, because the store gives a keyless table an index of its own. If the table is a catalog or one of the store's own, the clone is rejected and the logical seed reads only the primary.
 
 A zeroed page of an index is not looked for otherwise: a B-tree scan that reaches one fails. If the peer has already put new rows into the zeroed page, or removed the dead entries, it has wrong rows itself, and only `verify` finds those.
 
