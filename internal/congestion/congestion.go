@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,9 +20,12 @@ const minRoundTrip = 10 * time.Millisecond
 func Adapt(conn net.Conn) error { return adapt(conn, minRoundTrip) }
 
 func adapt(conn net.Conn, minRoundTrip time.Duration) error {
-	socket, isTCP := conn.(*net.TCPConn)
-	if !isTCP {
+	if _, isTCP := conn.LocalAddr().(*net.TCPAddr); !isTCP {
 		return nil
+	}
+	socket, hasDescriptor := conn.(syscall.Conn)
+	if !hasDescriptor {
+		return fmt.Errorf("a connection of type %T has no file descriptor", conn)
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
@@ -29,7 +33,8 @@ func adapt(conn net.Conn, minRoundTrip time.Duration) error {
 	}
 	controlErr := raw.Control(func(descriptor uintptr) {
 		var info *unix.TCPInfo
-		if info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || time.Duration(info.Rtt)*time.Microsecond < minRoundTrip {
+		// Rtt grows when a busy peer delays its acknowledgments. Min_rtt does not, but is at its maximum before the first sample.
+		if info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || time.Duration(min(info.Rtt, info.Min_rtt))*time.Microsecond < minRoundTrip {
 			return
 		}
 		if err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {

@@ -1,7 +1,6 @@
 package congestion
 
 import (
-	"net"
 	"os"
 	"strings"
 	"testing"
@@ -9,27 +8,37 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"slipstream/internal/rawsocket"
 	"slipstream/internal/testsupport"
 )
 
 func TestOnlyDistantPeerGetsBBR(t *testing.T) {
 	t.Parallel()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testsupport.RequireNoError(t, err)
-	defer listener.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	testsupport.RequireNoError(t, err)
-	defer conn.Close()
-	file, err := conn.(*net.TCPConn).File()
+	socket, peer := testsupport.OpenTCPPair(t)
+	conn := rawsocket.Wrap(socket) // As a relay's listener returns it.
+	file, err := socket.File()
 	testsupport.RequireNoError(t, err)
 	defer file.Close()
+	descriptor := int(file.Fd())
 	getAlgorithm := func() string {
-		name, err := unix.GetsockoptString(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		name, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		testsupport.RequireNoError(t, err)
 		return name
 	}
-	testsupport.RequireNoError(t, unix.SetsockoptString(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
-	if err := adapt(conn, time.Hour); err != nil || getAlgorithm() != "reno" {
+	testsupport.RequireNoError(t, unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+
+	// A peer that answers slowly acknowledges with its answer, which raises the smoothed round trip.
+	var info *unix.TCPInfo
+	for info == nil || info.Rtt <= info.Min_rtt {
+		_, err = conn.Write([]byte{0})
+		testsupport.RequireNoError(t, err)
+		time.Sleep(time.Millisecond)
+		_, err = peer.Write([]byte{0})
+		testsupport.RequireNoError(t, err)
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		testsupport.RequireNoError(t, err)
+	}
+	if err := adapt(conn, time.Duration(info.Min_rtt+1)*time.Microsecond); err != nil || getAlgorithm() != "reno" {
 		t.Errorf("a near peer has algorithm %q and error %v, expected reno", getAlgorithm(), err)
 	}
 

@@ -22,7 +22,7 @@ func Wrap(socket net.Conn) net.Conn {
 	if err != nil {
 		return socket
 	}
-	c := &wrappedConn{Conn: socket}
+	c := &wrappedConn{Conn: socket, raw: raw}
 	c.reading.initialize("recvfrom", unix.SYS_RECVFROM, raw.Read)
 	c.writing.initialize("sendto", unix.SYS_SENDTO, raw.Write)
 	return c
@@ -43,8 +43,12 @@ func (l wrappedListener) Accept() (net.Conn, error) {
 
 type wrappedConn struct {
 	net.Conn
+	raw              syscall.RawConn
 	reading, writing socketCall
 }
+
+// SyscallConn gives access to the socket's options.
+func (c *wrappedConn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
 // socketCall is the state of one direction, so that a call allocates nothing.
 type socketCall struct {
