@@ -113,6 +113,12 @@ func (c *claim) canUse(idle *connection) bool {
 		c.state.canReplace(&idle.state)
 }
 
+// hasAffinity reports whether the previous connection costs less than a later released one. A session with a private connection
+// would make that one private too, so that its users need a new one. A gateway confirms min_lsn with the primary again for each new session.
+func (c *claim) hasAffinity(now time.Time) bool {
+	return now.Sub(c.preferred.releasedAt) < maxAffinityTime || c.preferred.privateState != nil || c.state.hasMinPosition
+}
+
 // acquire grants c, or queues it and returns false. A queued claim is ended by a receive from granted, or by withdraw.
 func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, isGranted bool) {
 	s.mutex.Lock()
@@ -121,7 +127,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	own := s.partitions[c.pool]
 	preferred := c.preferred
 	isPreferable := preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil && s.isPreferable(preferred, c)
-	if isPreferable && (s.isSticky || now.Sub(preferred.releasedAt) < maxAffinityTime) {
+	if isPreferable && (s.isSticky || c.hasAffinity(now)) {
 		return s.borrow(preferred, now), true
 	}
 	if own != nil {

@@ -11,18 +11,29 @@ import (
 )
 
 func TestIdleSessionTakesTheLatestConnectionWithItsState(t *testing.T) {
-	var state, otherState sessionState
-	state.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings(nil)})
-	otherState.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings([]routerlink.Setting{{Name: "a"}})})
+	buildState := func(settings ...routerlink.Setting) (state sessionState) {
+		state.apply(&routerlink.Report{HasSettings: true, Settings: routerlink.EncodeSettings(settings)})
+		return state
+	}
 	for _, test := range []struct {
-		isSticky      bool
-		idleTime      time.Duration
-		expectedIndex int
-	}{{false, maxAffinityTime / 2, 0}, {false, maxAffinityTime, 1}, {true, maxAffinityTime, 0}} {
+		isSticky, isPrivate bool
+		settings            []routerlink.Setting
+		idleTime            time.Duration
+		expectedIndex       int
+	}{
+		{idleTime: maxAffinityTime / 2},
+		{idleTime: maxAffinityTime, expectedIndex: 1},
+		{idleTime: maxAffinityTime, isSticky: true},
+		{idleTime: maxAffinityTime, isPrivate: true},
+		{idleTime: maxAffinityTime, settings: []routerlink.Setting{{Name: "slipstream.min_lsn", Value: "0/1"}}},
+	} {
 		set, shared, now := &connectionSet{limit: 3, isSticky: test.isSticky}, &pool{}, time.Unix(0, 0)
 		shared.sessionCount.Store(3)
-		owner := &session{state: state}
-		connections := []*connection{{state: state, owner: owner}, {state: state}, {state: otherState}}
+		owner := &session{state: buildState(test.settings...)}
+		connections := []*connection{{state: owner.state, owner: owner}, {state: owner.state}, {state: buildState(routerlink.Setting{Name: "a"})}}
+		if test.isPrivate {
+			connections[0].privateState = &owner.state
+		}
 		for _, opened := range connections {
 			set.acquire(&claim{pool: shared, mayOpen: true}, now)
 			set.adopt(opened, shared, now)

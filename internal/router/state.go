@@ -21,6 +21,8 @@ type sessionState struct {
 	settings     unique.Handle[routerlink.Settings]
 	maxStaleness time.Duration
 	statements   map[string]unique.Handle[routerlink.Definition]
+	// hasMinPosition is set if settings name slipstream.min_lsn.
+	hasMinPosition bool
 	// hash is equal for equal states. It only selects a connection, whose state is then compared.
 	hash uint64
 }
@@ -40,6 +42,7 @@ func (s *sessionState) setSettings(settings unique.Handle[routerlink.Settings]) 
 		s.hash -= maphash.String(hashSeed, string(s.settings.Value()))
 	}
 	s.settings, s.hash = settings, s.hash+maphash.String(hashSeed, string(settings.Value()))
+	s.hasMinPosition = strings.Contains(string(settings.Value()), "slipstream.min_lsn")
 }
 
 // setStatement removes the statement if definition is zero.

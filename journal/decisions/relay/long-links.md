@@ -22,6 +22,9 @@ The test machines default to BBR, so the first run hid this.
 | Striping the log over 8 to 16 connections | Not built. It needs no module, but each loss still delays all later records. |
 | Two copies of the log, or error correction over UDP | Not built. Only these remove the round trip that each loss costs, about twice a second at this rate. So the remote p99 is about 2.5 round trips, and misses its goal of 100 ms and one round trip. |
 
+Two faults followed. The relay's listener began to wrap its sockets, and the type assertion for `*net.TCPConn` silently skipped them all, so a TCP connection without a descriptor is now an error.
+And the smoothed round trip includes a busy peer's delayed acknowledgments, so the least one decides.
+
 A logical seed from a distant primary depends on that machine's default: it ran at about 1.6 MB/s with CUBIC, and at 5 MB/s with BBR.
 
 ## Each replica of a region crossed the link

@@ -18,6 +18,13 @@ Four CPUs of a shared machine, one run of 1.5 s each. CPU time in µs for each q
 
 The exception keeps a busy session on its connection, which needs no Attach and still has its unnamed statement. The gateway's time rises because the few busy sessions now spin on idle CPUs: without spinning it was 87 and 186 µs.
 
+An independent test found two kinds of session for which a change of connection is costly. They keep theirs. Eight clients at 300 reads a second in all, one run each:
+
+| Clients | Previous connection | Latest connection | With these exceptions |
+|---|---|---|---|
+| Half of them run dynamic SQL, which makes each connection that they take private: mean latency; connections opened in 6 s | 1.7 ms; 12 | 8.8 ms; 462 | 2.0 ms; 12 |
+| All have one `min_lsn`, which a gateway confirms again at each Attach: mean latency; with a paused relay | 1.4 ms; served | 10.8 ms; `72000` | 1.0 ms; served |
+
 Socket calls that bypass Go's scheduler halve the router's context switches. At 2,000 reads a second it took 125 µs and 2.5 switches against 152 and 4.2. With one client without a pause it took 104 against 153 µs, and 140 against 166. Saturated, it gains 3 to 7%.
 
 ## Why more than four threads gained nothing
