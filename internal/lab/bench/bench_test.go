@@ -257,7 +257,7 @@ func TestClientsCountReadsAndWrongAnswers(t *testing.T) {
 	t.Parallel()
 	dataset := workload.Dataset{ShipmentCount: 100, CustomerCount: 1000}
 	c := clustertest.Start(t, clustertest.Options{RelayCount: -1, ReplicaCount: -1})
-	options := ClientOptions{DSNs: []string{c.PrimaryDSN}, ClientCount: 4, Rate: 200, Timeout: 2 * time.Second}
+	options := ClientOptions{DSNs: []string{c.PrimaryDSN}, ClientCount: 4, Rate: 200, Timeout: 3 * time.Second}
 	if _, err := RunClients(t.Context(), options, 0, time.Second); err == nil || !strings.Contains(err.Error(), "no schema freight") {
 		t.Errorf("without the tables RunClients returned %v, expected an error that names them", err)
 	}

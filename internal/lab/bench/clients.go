@@ -57,18 +57,23 @@ func connectClients(ctx context.Context, options ClientOptions, w *workload.Work
 
 // run reads until ctx ends, calls record for each read, and closes the connections.
 func (g *clientGroup) run(ctx context.Context, record func(scheduledTime time.Time, err error)) {
-	interval := time.Duration(float64(g.ClientCount) / g.Rate * float64(time.Second))
+	interval := max(time.Microsecond, time.Duration(float64(g.ClientCount)/g.Rate*float64(time.Second)))
 	var clients sync.WaitGroup
 	for index, client := range g.sessions {
 		clients.Go(func() {
 			defer client.close()
 			random, query := g.workload.NewRandom(uint64(index)), g.newQuery()
-			for next := time.Now().Add(time.Duration(random.Int64N(int64(interval) + 1))); notify.Sleep(ctx, time.Until(next)); next = next.Add(interval) {
+			next := time.Now().Add(time.Duration(random.Int64N(int64(interval) + 1)))
+			for notify.Sleep(ctx, time.Until(next)) {
 				readCtx, cancel := context.WithTimeout(ctx, g.Timeout)
 				_, err := client.read(readCtx, func(ctx context.Context, conn *pgx.Conn) error { return query(ctx, conn, random) })
 				if cancel(); ctx.Err() == nil {
 					record(next, err)
+					next = next.Add(interval)
 				}
+			}
+			for endTime := time.Now(); next.Before(endTime); next = next.Add(interval) {
+				record(next, errUnfinishedRead)
 			}
 		})
 	}
@@ -95,7 +100,10 @@ func (g *clientGroup) newQuery() workload.Query {
 	}
 }
 
-var errBackwardRead = errors.New("a session's read went backwards")
+var (
+	errBackwardRead   = errors.New("a session's read went backwards")
+	errUnfinishedRead = errors.New("the client was behind its schedule at the end of the run")
+)
 
 func isWrongAnswer(err error) bool {
 	return errors.Is(err, workload.ErrWrongAnswer) || errors.Is(err, errBackwardRead)
