@@ -17,6 +17,10 @@ const nodeMemoryLimit = 416 << 20
 // minHeapHeadroom is what the limit leaves above the live heap. Very large values exceed nodeMemoryLimit, and the collector would then never pause.
 const minHeapHeadroom = 128 << 20
 
+// stackHeadroomFactor adds to that for each byte of goroutine stacks, which count against the limit, and whose number sets the cost of a collection.
+// It matters only for a router with thousands of clients.
+const stackHeadroomFactor = 4
+
 // nodeGCPercent trades memory below the limit for fewer collections.
 const nodeGCPercent = 400
 
@@ -38,9 +42,10 @@ func ignoreHangups() {
 
 // adjustMemoryLimit sets the collector's limit, now and after each collection.
 func adjustMemoryLimit(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetMemoryLimit(max(nodeMemoryLimit, int64(live[0].Value.Uint64())+minHeapHeadroom))
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	liveBytes, stackBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	debug.SetMemoryLimit(max(nodeMemoryLimit, liveBytes+minHeapHeadroom+stackHeadroomFactor*stackBytes))
 	runtime.AddCleanup(new(*byte), adjustMemoryLimit, struct{}{})
 }
 

@@ -77,8 +77,9 @@ func (s *Session) findBest(fleet Fleet, getCost func(*Replica) float64) (best *R
 }
 
 func (s *Session) findBestNow(fleet Fleet) (*Replica, rank) {
+	getDistance := fleet.measureDistances()
 	return s.findBest(fleet, func(r *Replica) float64 {
-		return fleet.getDistance(r) + r.Load + float64(r.ActiveCount) + loadPerSession*float64(r.SessionCount)
+		return getDistance(r) + r.Load + float64(r.ActiveCount) + loadPerSession*float64(r.SessionCount)
 	})
 }
 
@@ -105,10 +106,11 @@ func (s *Session) Choose(fleet Fleet, now time.Time, getRandom func() float64) R
 	}
 	// All sessions see the same loads, so each moves only with the probability that makes the two equal.
 	// No move reduces a distance, so all leave a replica whose distance alone is twice the other's cost.
-	getCost := func(r *Replica) float64 { return fleet.getDistance(r) + r.Load }
+	getDistance := fleet.measureDistances()
+	getCost := func(r *Replica) float64 { return getDistance(r) + r.Load }
 	best, _ = s.findBest(fleet, getCost)
 	saving := getCost(current) - getCost(best)
-	isDistant := fleet.getDistance(current) > 2*getCost(best)
+	isDistant := getDistance(current) > 2*getCost(best)
 	if bestRank == rankFit && saving > minImbalance*getCost(current) && (isDistant || getRandom()*2*getCost(current) < saving) {
 		s.Replica = best.ID
 	}

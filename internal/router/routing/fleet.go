@@ -64,15 +64,15 @@ func (f Fleet) isLagging(r *Replica) bool {
 	return false
 }
 
-// getDistance returns the cost of r's round trip, in units of Load.
-func (f Fleet) getDistance(r *Replica) float64 {
-	nearest := r.RoundTrip
+// measureDistances returns the function that gives the cost of a replica's round trip, in units of Load.
+func (f Fleet) measureDistances() func(*Replica) float64 {
+	nearest := time.Duration(math.MaxInt64)
 	for index := range f {
 		if f[index].IsServing {
 			nearest = min(nearest, f[index].RoundTrip)
 		}
 	}
-	return max(0, float64(r.RoundTrip-nearest)/float64(roundTripPerLoad)-1)
+	return func(r *Replica) float64 { return max(0, float64(r.RoundTrip-nearest)/float64(roundTripPerLoad)-1) }
 }
 
 // hasReached reports whether a snapshot at point probably contains seen. Only the replica can prove that across timelines.
