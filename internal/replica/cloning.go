@@ -60,9 +60,11 @@ func (s *supervisor) cloneStore(ctx context.Context) (isCloned bool, _ error) {
 	if s.config.SeedMethod == SeedLogical || s.mustSeedFromPrimary() {
 		return false, receiver.Discard()
 	}
-	if peer := s.hold.FirstSeeder; peer != "" && len(s.hold.Peers) > 0 {
+	if peer := s.hold.FirstSeeder; peer != "" && len(s.config.Schema.IncludeTables)+len(s.config.Schema.ExcludeTables) == 0 {
 		s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting to clone %s, which seeds first behind the same relay", s.seedCause, peer))
+		wasAwaitable := s.isSeedAwaitable.Swap(false)
 		receiver.WaitForPeer(ctx, peer)
+		s.isSeedAwaitable.Store(wasAwaitable)
 		s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 	}
 	s.cloneReceiver.Store(receiver)

@@ -120,6 +120,8 @@ type node struct {
 	indexMonitor schema.IndexMonitor
 	relayToken   *textfile.Reloader[string]
 	cloneSource  clone.Source
+	// isSeedAwaitable is clone.Source.IsAwaitable.
+	isSeedAwaitable atomic.Bool
 	// cloneReceiver is set during a clone, and cloneRefusal says why the latest seed is none.
 	cloneReceiver atomic.Pointer[clone.Receiver]
 	cloneRefusal  atomic.Pointer[string]
@@ -179,7 +181,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w: --relay-token-file: %w", errConfiguration, err)
 	}
 	n.cloneSource.GetToken, n.cloneSource.IsSeeding, n.cloneSource.Logger = n.relayToken.Load, n.isSeeding, n.logger
-	n.cloneSource.IsCloning = func() bool { return n.cloneReceiver.Load() != nil }
+	n.cloneSource.IsAwaitable = n.isSeedAwaitable.Load
 	if err := n.openStore(ctx); ctx.Err() != nil && err != nil {
 		return nil
 	} else if err != nil {

@@ -43,6 +43,8 @@ func (s *supervisor) seedInTurn(ctx context.Context) error {
 	if !s.hasSeedFailed { // It may never succeed, and then the other replicas would wait forever.
 		renewal.Go(func() { s.newRelayConfig().KeepSeedTurn(renewalCtx) })
 	}
+	s.isSeedAwaitable.Store(!s.hasSeedFailed)
+	defer s.isSeedAwaitable.Store(false)
 	err := s.seedStore(ctx)
 	s.hasSeedFailed = err != nil
 	return err

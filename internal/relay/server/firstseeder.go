@@ -6,7 +6,7 @@ import (
 )
 
 // seederQueue has the gateway address of each open hold, oldest first. While a following relay has no serving replica,
-// only the first of them clones a peer of the upstream relay, so that the store crosses the link between the relays once.
+// only the first of them seeds from beyond it, so that the store crosses the link between the relays once.
 type seederQueue struct {
 	mutex     sync.Mutex
 	addresses []string

@@ -98,7 +98,7 @@ type Reply struct {
 	Bookmark  changelog.Bookmark `json:"bookmark"`
 	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
 	Peers []string `json:"peers,omitempty"`
-	// FirstSeeder is set if Peers are those of an upstream relay, and another replica has had its hold for longer. It is that one's gateway address.
+	// FirstSeeder is set by a following relay that has no serving replica, if another replica has had its hold for longer. It is that one's gateway address.
 	FirstSeeder string `json:"first_seeder,omitempty"`
 	// CaptureGapEnd, sent for PurposeHold, ends the last interruption of capture on the primary. A log can lack changes before it.
 	CaptureGapEnd change.Position `json:"capture_gap_end,omitempty"`

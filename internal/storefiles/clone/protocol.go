@@ -93,8 +93,8 @@ const (
 type refusal struct {
 	Code    refusalCode
 	Message string
-	// IsCloning is set by a source that is fetching a clone itself.
-	IsCloning bool
+	// IsAwaitable is the result of Source.IsAwaitable.
+	IsAwaitable bool
 }
 
 func (r *refusal) Error() string { return r.Message }

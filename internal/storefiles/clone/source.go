@@ -58,9 +58,9 @@ type Source struct {
 	GetToken func() string
 	// IsSeeding, if set, reports that the store is being replaced, so that no receiver waits for it.
 	IsSeeding func() bool
-	// IsCloning, if set, reports that the seed is a clone.
-	IsCloning func() bool
-	Logger    *slog.Logger
+	// IsAwaitable, if set, reports that the seed has not failed before, and waits for no other replica's.
+	IsAwaitable func() bool
+	Logger      *slog.Logger
 
 	failures errorlog.Limiter
 
@@ -169,7 +169,7 @@ func (s *Source) Serve(ctx context.Context, conn net.Conn, method string, interr
 	s.mutex.Unlock()
 	switch {
 	case run == nil && s.IsSeeding != nil && s.IsSeeding():
-		err = &refusal{Code: refusedForGood, Message: "it is seeding", IsCloning: s.IsCloning != nil && s.IsCloning()}
+		err = &refusal{Code: refusedForGood, Message: "it is seeding", IsAwaitable: s.IsAwaitable != nil && s.IsAwaitable()}
 	case run == nil:
 		err = errors.New("it is not applying changes")
 	case first.Operation == describe && first.CloneID != "" && current != nil && current.cloneID != first.CloneID:
