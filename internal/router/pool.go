@@ -21,6 +21,10 @@ const (
 	// maxAffinityTime is the idle time from which a session takes the latest released connection with its state in place of its previous one.
 	// That concentrates the requests on few backends, which keep their snapshots and CPU caches (journal/decisions/router/read-cost.md).
 	maxAffinityTime = 500 * time.Microsecond
+	// A connection is closed for another pool's sake only while fewer than 1/openingShare of the slots, or minOpeningLimit, are being opened.
+	// A slot serves nobody meanwhile, which makes more clients wait and replace (journal/bugs/router/connection-churn.md).
+	openingShare    = 8
+	minOpeningLimit = 4
 	// maxSearchLength bounds the idle connections and the waiters that one operation inspects.
 	maxSearchLength = 64
 )
@@ -70,10 +74,12 @@ func (s *server) leavePool(left *pool) {
 
 // connectionSet is the connections to one replica. A slot is the right to have one.
 //
-// Invariant: slotCount <= limit unless setLimit has lowered that, and no waiter could use or replace an idle connection.
+// Invariant: slotCount <= limit unless setLimit has lowered that, and no waiter could replace an idle connection unless mayReplace is false.
 type connectionSet struct {
 	mutex            sync.Mutex
 	limit, slotCount int
+	// openingCount counts the slots that have no connection yet.
+	openingCount int
 	// isSticky is set if a connection should pass to another session only when no slot is left.
 	isSticky   bool
 	partitions map[*pool]*partition
@@ -152,10 +158,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	case isPoolFull && len(own.idle) > 0:
 		s.removeIdle(own.idle[0])
 	}
-	for c.mayOpen && s.slotCount >= s.limit && s.idle.Len() > 0 {
-		s.removeIdle(s.idle.Front().Value.(*connection))
-	}
-	if c.mayOpen && s.slotCount < s.limit {
+	if c.mayOpen && s.findSlot() {
 		s.takeSlot(c.pool)
 		return nil, true
 	}
@@ -195,6 +198,8 @@ func (s *connectionSet) adopt(opened *connection, p *pool, now time.Time) {
 	defer s.mutex.Unlock()
 	opened.partition = s.partitions[p]
 	s.setActive(opened, true, now)
+	s.openingCount--
+	s.grantSlots()
 }
 
 // releaseSlot returns a granted slot in which no connection was opened.
@@ -202,6 +207,7 @@ func (s *connectionSet) releaseSlot(p *pool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.freeSlot(s.partitions[p])
+	s.openingCount--
 	s.grantSlots()
 }
 
@@ -217,7 +223,7 @@ func (s *connectionSet) release(c *connection, now time.Time) {
 			s.grant(waiter, c)
 			return
 		}
-		if element = element.Next(); waiter.mayOpen && replacing == nil {
+		if element = element.Next(); waiter.mayOpen && replacing == nil && s.mayReplace() {
 			if replacing = waiter; now.Sub(waiter.queuedAt) > maxOvertakeTime {
 				break
 			}
@@ -316,7 +322,7 @@ func (s *connectionSet) hasConnections(p *pool) bool {
 	return s.partitions[p] != nil
 }
 
-// hasCapacity reports whether a claim would be granted at once.
+// hasCapacity reports whether a claim would be granted without waiting for a transaction.
 func (s *connectionSet) hasCapacity() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -390,6 +396,18 @@ func (s *connectionSet) removeIdle(c *connection) {
 	c.conn, c.reader, c.state, c.owner = nil, pgwire.MessageReader{}, sessionState{}, nil // An idle session can still refer to c.
 }
 
+func (s *connectionSet) mayReplace() bool {
+	return s.openingCount < max(minOpeningLimit, s.limit/openingShare)
+}
+
+// findSlot reports whether a slot is free, after closing idle connections if it may.
+func (s *connectionSet) findSlot() bool {
+	for s.slotCount >= s.limit && s.idle.Len() > 0 && s.mayReplace() {
+		s.removeIdle(s.idle.Front().Value.(*connection))
+	}
+	return s.slotCount < s.limit
+}
+
 func (s *connectionSet) takeSlot(p *pool) {
 	if s.partitions == nil {
 		s.partitions = map[*pool]*partition{}
@@ -399,6 +417,7 @@ func (s *connectionSet) takeSlot(p *pool) {
 	}
 	s.partitions[p].connectionCount++
 	s.slotCount++
+	s.openingCount++
 }
 
 func (s *connectionSet) freeSlot(own *partition) {
@@ -409,9 +428,12 @@ func (s *connectionSet) freeSlot(own *partition) {
 }
 
 func (s *connectionSet) grantSlots() {
-	for element := s.waiters.Front(); element != nil && s.slotCount < s.limit; {
+	for element := s.waiters.Front(); element != nil; {
 		waiter := element.Value.(*claim)
 		if element = element.Next(); waiter.mayOpen {
+			if !s.findSlot() {
+				return
+			}
 			s.takeSlot(waiter.pool)
 			s.grant(waiter, nil)
 		}

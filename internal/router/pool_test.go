@@ -119,3 +119,53 @@ func TestPoolModel(t *testing.T) {
 		}
 	}
 }
+
+// Clients of three pools send 2,000 requests of 5 ms a second. A new connection takes 200 ms, and the replica pauses once for 1 s.
+func TestPoolsDoNotKeepReplacingEachOthersConnections(t *testing.T) {
+	type request struct {
+		claim
+		connection *connection
+		isOpening  bool
+		endTime    time.Time
+	}
+	set, pools, random := &connectionSet{limit: 50}, []*pool{{}, {}, {}}, rand.New(rand.NewPCG(1, 0))
+	for _, p := range pools {
+		p.sessionCount.Store(2000)
+	}
+	var requests []*request
+	var openedCount int
+	for tick := range 10_000 {
+		now := time.UnixMilli(int64(tick))
+		start := func(r *request, granted *connection) {
+			if r.connection, r.isOpening, r.endTime = granted, granted == nil, now.Add(5*time.Millisecond); r.isOpening {
+				r.endTime = now.Add(200 * time.Millisecond)
+				openedCount++
+			}
+		}
+		for range 2 {
+			r := &request{claim: claim{pool: pools[random.IntN(len(pools))], state: &sessionState{}, mayOpen: true}}
+			if granted, isGranted := set.acquire(&r.claim, now); isGranted {
+				start(r, granted)
+			}
+			requests = append(requests, r)
+		}
+		requests = slices.DeleteFunc(requests, func(r *request) (isFinished bool) {
+			switch {
+			case len(r.granted) > 0:
+				start(r, <-r.granted)
+			case r.endTime.IsZero() || now.Before(r.endTime) || tick/1000 == 2:
+			case r.isOpening:
+				socket, _ := net.Pipe()
+				start(r, &connection{socket: socket, conn: socket})
+				set.adopt(r.connection, r.pool, now)
+			default:
+				set.release(r.connection, now)
+				return true
+			}
+			return false
+		})
+	}
+	if len(requests) > set.limit || openedCount > 3*set.limit {
+		t.Errorf("7 s after the pause %d requests are unfinished, and %d connections have been opened", len(requests), openedCount)
+	}
+}

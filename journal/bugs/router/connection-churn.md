@@ -1,0 +1,20 @@
+# A router kept replacing its connections
+
+Found on [separate machines](../../decisions/benchmarks/three-regions.md): 18,000 clients from three addresses sent only 15,000 reads a second through three routers, and got a p99 of 3 s. Beside writes, most reads timed out, and it never recovered.
+
+The first guesses were the machines, which showed much CPU steal, and Go's collector. Two such runs were wasted before a goroutine dump showed the cause: **about 600 of a router's 800 slots were opening a connection**, and 100 ran a query.
+
+Each client address has its own pool. A client whose pool had no idle connection closed another pool's and opened its own. Opening takes 100 times as long as a point query, so the slots in use shrank, more clients
+missed, and the replicas spent their time on new backends. Every benchmark on one machine had had one pool.
+
+| Simulated: 3 pools, 50 slots, 2,000 requests/s, one pause of 1 s | Unfinished after 10 s | Connections opened |
+|---|---|---|
+| Replace whenever a client misses | 16,778 | 2,200 |
+| Replace only while under an eighth of the slots are being opened | 10 | 73 |
+
+`TestPoolsDoNotKeepReplacingEachOthersConnections` is that simulation. A limit on all openings was rejected, because a few slow login triggers would then block a replica's free slots.
+
+**This is no cure for more pools than slots.** Hundreds of application hosts still replace connections at the limit's rate. The cure is to share connections across addresses, but the store's cached plans hold
+`inet_client_addr()`, which policies may use. That needs a way to change or to refuse it for each transaction, and is not built.
+
+The same runs showed two smaller costs. Choosing a replica took time quadratic in their number. And the collector's limit left no room for the stacks of thousands of sessions.
