@@ -366,6 +366,7 @@
 
 ## Router
 
+- [A router kept replacing its connections](router/connection-churn.md)
 - [A replica's refusal arrived before the probe that showed its fault](router/refusal-before-the-next-probe.md)
 - [Shared statements, computed commands and restores](router/shared-statements-and-lost-state.md)
 - [Writes that the router's reading of text missed](router/writes-that-text-misses.md)
