@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ const (
 
 	snapshotParent = "/dev/shm"
 	snapshotPrefix = "slipstream-snapshots-"
+	// minAbandonedAge spares a directory that its creator has yet to lock.
+	minAbandonedAge = time.Minute
 )
 
 // linkSnapshotDirectory prepares the command of a postmaster. After an error the files stay on disk.
@@ -40,7 +43,7 @@ func (s *Server) linkSnapshotDirectory(command *exec.Cmd) {
 	}
 	directory, err := lockSnapshotDirectory(path)
 	if err != nil {
-		return // Another process removes it.
+		return // A later start removes it.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -101,6 +104,9 @@ func lockSnapshotDirectory(path string) (*os.File, error) {
 func removeUnlockedSnapshotDirectories() {
 	paths, _ := filepath.Glob(filepath.Join(snapshotParent, snapshotPrefix+"*")) // The pattern is valid.
 	for _, path := range paths {
+		if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()) < minAbandonedAge {
+			continue
+		}
 		if directory, err := lockSnapshotDirectory(path); err == nil {
 			_, _ = os.RemoveAll(path), directory.Close()
 		}

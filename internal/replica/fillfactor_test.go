@@ -10,8 +10,9 @@ import (
 func TestLoadedTableHasRoomUntilItGrows(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{
-		Source:        "wal",
-		StoreSettings: map[string]string{"shared_buffers": "32MB"},
+		ReplicaArguments: []string{"--parallel-batch-rows=1"},
+		Source:           "wal",
+		StoreSettings:    map[string]string{"shared_buffers": "32MB"},
 		Fixture: `
 			CREATE TABLE "loaded; table" (id int PRIMARY KEY, value text); CREATE TABLE appended (LIKE "loaded; table" INCLUDING ALL);
 			CREATE TABLE large (LIKE appended INCLUDING ALL); CREATE TABLE small (LIKE appended INCLUDING ALL)`,
