@@ -93,7 +93,7 @@ func TestDurablePositionDoesNotWaitForAnImageAfterACrash(t *testing.T) {
 	pgtest.Exec(t, c.ConnectStore(t, 0), `SELECT pg_create_physical_replication_slot(concat('used_', index)::name)
 		FROM generate_series(1, current_setting('max_replication_slots')::integer) index`)
 	c.replica.Kill()
-	c.requireNoError(c.replica.Start())
+	c.startWithUnreportedMark()
 	status := c.waitForStatus("a durable position", func(status admin.ReplicaStatus) bool { return status.DurableLSN != 0 })
 	if status.DurableLSN < durable || status.StoreMedium.ImageCount != 0 {
 		t.Fatalf("expected the durable position %s before any image, but the status is %+v", durable, status)

@@ -121,6 +121,20 @@ func (c *testCluster) crashAt(points ...crashpoint.Point) {
 	}
 }
 
+// startWithUnreportedMark starts the stopped replica so that durable_lsn is 0/0 until its first flush, and then the result of that flush.
+// The durable mark is absent until the first status. It returns for the check of the store's recovered position, unless a flush has written a new one.
+func (c *testCluster) startWithUnreportedMark() {
+	c.t.Helper()
+	path := filepath.Join(c.replica.DataDirectory, "durable")
+	c.requireNoError(os.Rename(path, path+".saved"))
+	c.requireNoError(c.replica.Start())
+	c.GetReplicaStatus(c.t, 0)
+	if err := os.Link(path+".saved", path); !os.IsExist(err) {
+		c.requireNoError(err)
+	}
+	c.requireNoError(os.Remove(path + ".saved"))
+}
+
 // requireLocalRecovery calls stopReplica, and checks that the replica's first snapshot after its next start has
 // the primary's rows. Meanwhile it can reach neither the relay nor the primary.
 func (c *testCluster) requireLocalRecovery(stopReplica func()) {
@@ -129,7 +143,7 @@ func (c *testCluster) requireLocalRecovery(stopReplica func()) {
 	c.relay.Kill()
 	c.replica.PrimaryDSN = "host=" + c.t.TempDir()
 	stopReplica()
-	c.requireNoError(c.replica.Start())
+	c.startWithUnreportedMark()
 	status := c.waitForStatus("a snapshot or a seed", func(status admin.ReplicaStatus) bool { return status.VisibleLSN != 0 || status.SeedCount > 0 })
 	if status.VisibleLSN < durable {
 		c.t.Fatalf("%s was durable, but the status after the restart is %+v", durable, status)
