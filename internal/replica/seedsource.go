@@ -73,6 +73,8 @@ func (s *supervisor) mustSeedFromPrimary() bool {
 // getMinimumSeedPosition returns the position that the source of a seed has to reach.
 func (s *supervisor) getMinimumSeedPosition(hold *relay.RetentionHold) change.Position {
 	switch {
+	case hold.History != s.history && s.history == (change.History{}): // The store has not opened, so the reported durable mark can be of any history.
+		return max(hold.CompleteFrom, min(hold.Position, s.reportedPosition))
 	case hold.History != s.history:
 		return hold.CompleteFrom
 	case errors.Is(s.seedCause, description.ErrReseed): // A copy of a peer that precedes the failed commit would fail there too.

@@ -77,7 +77,7 @@ type supervisor struct {
 
 // supervise returns when ctx ends or the configuration turns out to be invalid.
 func (n *node) supervise(ctx context.Context) error {
-	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout, handover: n.loadHandover()}
+	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout, handover: n.loadHandover(), reportedPosition: n.getDurablePosition()}
 	defer s.releaseHold()
 	defer func() { s.handover.Close() }()
 	defer n.writeFinalImage(ctx)

@@ -23,6 +23,16 @@ func TestSeedAfterAFailedSchemaChangeNeedsASourceThatHasPassedIt(t *testing.T) {
 	}
 }
 
+func TestSeedOfAStoreThatCannotOpenNeedsASourceThatHasPassedTheDurableMark(t *testing.T) {
+	hold := &relay.RetentionHold{History: change.History{SystemID: 1}, CompleteFrom: 10, Position: 30}
+	for mark, expected := range map[change.Position]change.Position{0: 10, 20: 20, 40: 30} {
+		s := &supervisor{seedCause: errUnseeded, reportedPosition: mark}
+		if actual := s.getMinimumSeedPosition(hold); actual != expected {
+			t.Errorf("the minimum position with the mark %s is %s, expected %s", mark, actual, expected)
+		}
+	}
+}
+
 func TestStallResetsRetryBackoff(t *testing.T) {
 	t.Parallel()
 	var backoff retryBackoff
