@@ -2,8 +2,12 @@ package seeding
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 )
@@ -67,4 +71,45 @@ func TestCopyKeepsItsRowsAcrossDDL(t *testing.T) {
 		t.Errorf("the first range was copied %d times, expected once", writeCount)
 	}
 	waitForStore("count(*) = 2 AND NOT EXISTS (TABLE slipstream.copy_progress) FROM pg_index WHERE indrelid = 'public.item'::regclass AND indisvalid")
+}
+
+func TestCopyFromAPeerKeepsItsRowsAcrossDDL(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{ReplicaCount: 2, Fixture: `CREATE TABLE item (id int PRIMARY KEY, unused int, padding text);
+		INSERT INTO item SELECT n, n, repeat('p', 1000) FROM generate_series(1, 2700) n`,
+		ConfigureNode: func(node *cluster.NodeConfig) {
+			if node.Role == cluster.RoleReplica && node.Index == 0 {
+				node.Arguments = append(node.Arguments, "--exclude-table=public.item")
+			}
+		}})
+	// The second of the two ranges waits while the table slipstream.pause has a row.
+	pgtest.Exec(t, c.ConnectStore(t, 0), `CREATE TABLE slipstream.pause AS SELECT;
+		CREATE FUNCTION slipstream.delay_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			WHILE EXISTS (TABLE slipstream.pause) LOOP PERFORM pg_sleep(0.01); END LOOP; RETURN NEW; END$$;
+		CREATE TRIGGER delay_write BEFORE INSERT ON public.item FOR EACH ROW WHEN (NEW.id = 2699) EXECUTE FUNCTION slipstream.delay_write();
+		ALTER TABLE public.item ENABLE ALWAYS TRIGGER delay_write`)
+	replica := c.Replicas[0]
+	c.require(replica.Stop())
+	replica.Arguments = slices.DeleteFunc(slices.Clone(replica.Arguments), func(argument string) bool { return strings.HasPrefix(argument, "--exclude-table") })
+	pgtest.WaitUntil(t, "the relay names the peer", func() bool {
+		return slices.ContainsFunc(c.GetRelayStatus(t, 0).Subscribers, func(subscriber admin.SubscriberStatus) bool {
+			return subscriber.GatewayAddress == c.Replicas[1].ListenAddress && subscriber.DurableLSN != 0
+		})
+	})
+	c.require(replica.Start())
+	c.AwaitReady(t)
+	store := c.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the second range waits", func() bool {
+		return pgtest.QueryValue[bool](t, store, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')
+			AND EXISTS (SELECT FROM slipstream.copy_progress WHERE blocks @> 0::bigint)`)
+	})
+	c.ExecPrimary(t, "UPDATE item SET padding = '' WHERE id = 7; ALTER TABLE item DROP unused")
+	c.WaitUntilCaughtUp(t)
+	pgtest.Exec(t, store, "DELETE FROM slipstream.pause")
+	c.CompareTables(t)
+	// A peer that has failed to supply a snapshot in time is a valid cause for the change of the source.
+	if c.countLogLines(replica, "asking the primary too") == 0 {
+		c.expectLogLines(replica, 0, tableRestartMessage)
+		c.expectAnyLogLine(replica, tableCopyMessage, "peer")
+	}
 }

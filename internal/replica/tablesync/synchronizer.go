@@ -189,6 +189,7 @@ func needsApplyRestart(err error) bool {
 }
 
 func (s *Synchronizer) runCopies(ctx context.Context, slot int) error {
+	var choice sourceChoice
 	for failureCount, outdatedCount, isIdle := 0, 0, true; ctx.Err() == nil; {
 		if isIdle && !s.waitForWork(ctx, slot) {
 			return ctx.Err()
@@ -200,17 +201,19 @@ func (s *Synchronizer) runCopies(ctx context.Context, slot int) error {
 			if isIdle = err == nil && len(attempt.tables) == 0; isIdle || err != nil {
 				return err
 			}
+			attempt.prefersPrimary = choice.beginAttempt(attempt.tables)
 			return s.copyTables(ctx, conn, attempt)
 		})
 		s.updateSlot(slot, func(state *slotState) { state.isBusy, state.failure = false, err })
 		if err == nil || ctx.Err() != nil {
-			failureCount, outdatedCount = 0, 0
+			failureCount, outdatedCount, choice = 0, 0, sourceChoice{}
 			continue
 		}
 		if needsApplyRestart(err) {
 			return err
 		}
 		s.config.Logger.Warn("a table copy will be repeated", "reason", err)
+		choice.recordFailure(err)
 		delay := min(minCopyRetryDelay<<min(failureCount-outdatedCount, 10), maxCopyRetryDelay)
 		if failureCount++; errors.Is(err, errCopyOutdated) { // Most of the time until the next schema change is left for the copy.
 			delay, outdatedCount = minCopyRetryDelay, failureCount
@@ -299,9 +302,7 @@ func (s *Synchronizer) claimTables(ctx context.Context, conn *pgx.Conn, slot, fa
 		// One table that cannot be copied must not hold back the others. Each is tried with both sources.
 		tables = tables[failureCount/2%len(tables):][:1]
 	}
-	// A peer that fails in mid-copy must not prevent the copy for good.
-	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(s.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1,
-		omitsFinishing: failureCount > 1, minOpenTime: minOpenTime}
+	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(s.listClaimedTables()) > 0, omitsFinishing: failureCount > 1, minOpenTime: minOpenTime}
 	s.updateSlot(slot, func(state *slotState) { state.isBusy, state.tables = true, tables })
 	return attempt, s.node.RefreshTableStatus(ctx, conn)
 }

@@ -36,5 +36,7 @@ What failed:
 - An index build cannot be resumed, so DDL ended each attempt in it. From the third attempt on, the indexes are left to the background.
 - Apply ends the catch-up's session *before* it commits the DDL, so the first version saw an unexplained failure and discarded the rows. Now only an error that can mean a wrong row does.
 - Random DDL found a sum of a dropped column, for which a repair sent `COPY` without columns, forever. A stale sum is otherwise harmless: it causes a comparison of text.
+- A copy from a peer still lost its rows at the first DDL. The ended attempt counted as a failure, each second attempt preferred the primary, and blocks mean nothing on another source.
+  Random DDL showed 10 such restarts in 8 copies. Ignoring every such failure would let a peer with other definitions prevent the copy, so two are ignored for each change that the store has seen (`tablesync/sourcechoice.go`).
 
-**Test.** `TestCopyKeepsItsRowsAcrossDDL`.
+**Tests.** `TestCopyKeepsItsRowsAcrossDDL`, `TestCopyFromAPeerKeepsItsRowsAcrossDDL`.

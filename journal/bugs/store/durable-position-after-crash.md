@@ -17,4 +17,7 @@ Any restarted replica still reported `0/0` until its store had recovered. It now
 The mark was not synced, because an older one is still evidence of damage. But reporting an older one after a power loss would be a real decrease, which is worse than `0/0`.
 So each flush that advances the position also calls `fdatasync` on those 16 bytes, at most five times a second. Trusting the mark only within one boot would have left the power loss open.
 
-**Test.** `TestDurablePositionDoesNotDecreaseAtARestart`.
+The mark had two side effects. It satisfied the tests' waits for a first flush, so those hide it until the first status. And a store that could not open was seeded from any peer, also one behind the
+position that its process had just reported. The source of such a seed now has to reach the mark, or the end of the relay's log if that is earlier, because the mark names no history.
+
+**Tests.** `TestDurablePositionDoesNotDecreaseAtARestart`, `TestSeedOfAStoreThatCannotOpenNeedsASourceThatHasPassedTheDurableMark`.
