@@ -30,7 +30,7 @@ One replica on disk at 40,000 bookings/s with 200 probes a second, in alternatin
 | Periodic tasks on one 25 ms grid, and a slower monitor without streams | 0.107 to 0.085 |
 | A short parser for `/proc`, and no observation of requests under 125 ms | 0.085 to 0.078. Together, these five cut the thread wakeups from 3,100 to 1,400 a second. |
 | `pg_snapshots` in `/dev/shm` | The exporters: 0.030 to 0.054 cores before, 0.023 to 0.029 after. On disk it once was 0.089: ext4 without a journal searches past recently deleted inodes. |
-| A later first check of the prefetcher | It took 3% of the Go process's samples, and 0.5% afterwards. |
+| A later first check of the prefetcher | With the short parser, its checks fell from 3% of the Go process's samples to 0.5%. |
 
 ## The tail under saturation
 The first six changes did nothing for twelve replicas (p99 174 to 311, against 190 and 199): under pressure the old code already used few connections. So each batch was traced, with
