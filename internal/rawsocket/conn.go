@@ -102,8 +102,22 @@ func (d *direction) watchEvents(socket int, events uint32) error {
 	return nil
 }
 
-func (c *conn) transfer(callNumber uintptr, buffer []byte) (int, syscall.Errno) {
-	return Transfer(callNumber, uintptr(c.descriptor), buffer[:min(len(buffer), maxCallBytes)])
+// takeEvent empties the ready list of the epoll instance, and reports whether the socket has become ready.
+// Linux notifies the runtime's poller of each event regardless, but gVisor only of one that joins that list.
+func (d *direction) takeEvent() bool {
+	var event unix.EpollEvent
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(d.epoll), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+	return errno == 0 && count > 0
+}
+
+// transfer returns EAGAIN only if d has no pending event.
+func (c *conn) transfer(d *direction, callNumber uintptr, buffer []byte) (int, syscall.Errno) {
+	for {
+		count, errno := Transfer(callNumber, uintptr(c.descriptor), buffer[:min(len(buffer), maxCallBytes)])
+		if errno != unix.EAGAIN || !d.isWatching || !d.takeEvent() {
+			return count, errno
+		}
+	}
 }
 
 // Transfer calls recvfrom or sendto without waiting, and without announcing the call to the scheduler.
@@ -126,7 +140,7 @@ func (c *conn) Read(buffer []byte) (count int, _ error) {
 	var callErr error
 	waitErr := c.reader.poller.Read(func(uintptr) (isDone bool) {
 		var errno syscall.Errno
-		if count, errno = c.transfer(unix.SYS_RECVFROM, buffer); errno == unix.EAGAIN {
+		if count, errno = c.transfer(&c.reader, unix.SYS_RECVFROM, buffer); errno == unix.EAGAIN {
 			callErr = c.reader.watchEvents(c.descriptor, unix.EPOLLIN|unix.EPOLLRDHUP)
 			return callErr != nil
 		} else if errno != 0 {
@@ -144,7 +158,7 @@ func (c *conn) Write(data []byte) (writtenCount int, _ error) {
 	var callErr error
 	waitErr := c.writer.poller.Read(func(uintptr) (isDone bool) {
 		for writtenCount < len(data) {
-			count, errno := c.transfer(unix.SYS_SENDTO, data[writtenCount:])
+			count, errno := c.transfer(&c.writer, unix.SYS_SENDTO, data[writtenCount:])
 			if writtenCount += count; errno == unix.EAGAIN {
 				callErr = c.writer.watchEvents(c.descriptor, unix.EPOLLOUT)
 				return callErr != nil
