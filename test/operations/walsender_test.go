@@ -30,4 +30,20 @@ func TestStatusReportsASaturatedWALSender(t *testing.T) {
 		status := c.GetRelayStatus(t, 0)
 		return status.State == admin.RelayStreaming && !status.WALSender.IsSaturated
 	})
+
+	if c.Installation.MajorVersion < 17 {
+		return
+	}
+	pgtest.Exec(t, writer, "SELECT pg_create_physical_replication_slot('absent_standby', true)")
+	pgtest.Exec(t, writer, "ALTER SYSTEM SET synchronized_standby_slots = absent_standby")
+	pgtest.Exec(t, writer, "SELECT pg_reload_conf()")
+	pgtest.WaitUntil(t, "status names the wait for the standby", func() bool {
+		status := c.GetRelayStatus(t, 0)
+		if status.WALSender.IsSaturated && strings.Contains(status.WALSender.WaitEvent, "Standby") {
+			t.Fatalf("a walsender that waits for a standby counts as saturated: %s", status.Reason)
+		}
+		return strings.Contains(status.Reason, "synchronized_standby_slots")
+	})
+	pgtest.Exec(t, writer, "ALTER SYSTEM RESET synchronized_standby_slots")
+	pgtest.Exec(t, writer, "SELECT pg_reload_conf()")
 }

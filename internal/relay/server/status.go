@@ -86,6 +86,9 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(phase, "creating the replication slot and a new log", "Wait. The relay reads the write transactions that are open on the primary, or waits for those whose start no slot retains.")
 	case !isStreaming:
 		explain(phase, "checking the log and connecting to the source", "Wait.")
+	case delay > relay.SuspicionDelay && status.WALSender.WaitEvent == standbyWaitEvent:
+		explain(admin.RelayLagging, "pgoutput's walsender waits for a standby of the primary's synchronized_standby_slots",
+			"Start that standby, or remove its slot from the setting.")
 	case delay > relay.SuspicionDelay && status.WALSender.IsSaturated:
 		explain(admin.RelayLagging, describeSaturation(status.WALSender),
 			"Use --source wal if the primary allows it. Otherwise write less, or divide large jobs into paced transactions. "+

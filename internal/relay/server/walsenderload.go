@@ -18,11 +18,13 @@ const (
 	utilizationSampleCount = 30
 	// maxWALSenderSampleAge is how long a sample describes the walsender if no poll succeeds.
 	maxWALSenderSampleAge = 2 * pollTimeout
+	// standbyWaitEvent is the wait for the standbys of synchronized_standby_slots.
+	standbyWaitEvent = "Client:WaitForStandbyConfirmation"
 )
 
-// walSenderSampleSQL counts only a wait for WAL as idle time. A walsender at its limit also waits for its socket, which the relay reads in intervals.
+// walSenderSampleSQL counts only a wait for WAL, or for its arrival at a standby, as idle time. A walsender at its limit also waits for its socket, which the relay reads in intervals.
 const walSenderSampleSQL = `
-SELECT coalesce(lower(a.wait_event) NOT IN ('walsenderwaitforwal', 'walsendermain'), true), coalesce(a.wait_event_type || ':' || a.wait_event, ''),
+SELECT coalesce(lower(a.wait_event) NOT IN ('walsenderwaitforwal', 'walsendermain', 'waitforstandbyconfirmation'), true), coalesce(a.wait_event_type || ':' || a.wait_event, ''),
 	(r.sent_lsn - '0/0')::bigint, (pg_current_wal_flush_lsn() - '0/0')::bigint
 FROM pg_replication_slots s JOIN pg_stat_replication r ON r.pid = s.active_pid JOIN pg_stat_activity a ON a.pid = r.pid
 WHERE s.slot_name = $1 AND r.sent_lsn IS NOT NULL`
