@@ -70,3 +70,9 @@ its backend 170 to 260, and the exporter 160. An idle replica commits 140 times 
 - **Exporting only when a reader arrives.** It would save about 0.035 cores, but only on a replica that nobody reads, and would delay the first read.
 - **The commit in the rows' round trip.** The row counts are checked in between, and an outdated address needs a further statement.
 - **Reading the relay's socket only once per batch**: an estimated 0.02 cores under pressure, for 1 ms of lag.
+
+## The ready list of a nested epoll instance
+
+`rawsocket` at first never read its epoll instances, because Linux notifies the outer one of every event. gVisor's source notifies it only when an entry joins the ready list,
+so a connection's second wait would never end there. This was found by reading and has not run on gVisor. A wait now empties that list first.
+A round trip over a Unix socket took 8.2, 9.7 and 11.7 µs before, and 10.5, 14.7 and 9.9 µs afterwards, alternating on a busy machine.
