@@ -24,6 +24,10 @@ const (
 	// superuserWord is the word that describeDefinitionsSQL adds to a SECURITY DEFINER function of a superuser of the primary.
 	superuserWord = "slipstream_superuser_function"
 
+	// Most locales are unused, so a missing one counts only for a statement with one of collationWords. Without them, only SQL from
+	// a table or a parameter can name it, and only WHEN OTHERS or a SQLSTATE catches the error, of which a standby without the locale also has one.
+	collationWords = "collate undefined_object syntax_error_or_access_rule_violation"
+
 	hiddenErrorSuffix = ", and an exception handler could hide that"
 )
 
@@ -65,7 +69,7 @@ const (
 
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
-	kindParameter: namesSuperuserParameter, kindLocale: usesMissingName,
+	kindParameter: namesSuperuserParameter, kindLocale: namesMissingLocale,
 }
 
 type unavailableObject struct {
@@ -126,16 +130,17 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 			i.byOwner[object.functionOID] |= effect
 			i.byCall[object.functionOID] |= effect
 		}
-		if object.kind == kindMissing {
-			i.missingNameError = errUnavailableObject
-		} else if object.kind == kindLocale && i.missingNameError == nil {
-			i.missingNameError = newMissingLocaleError(object.name)
+		i.hasMissingName = i.hasMissingName || object.kind == kindMissing
+		if object.kind == kindLocale && i.missingLocaleError == nil {
+			i.missingLocaleError = newMissingLocaleError(object.name)
 		}
 	}
-	for _, word := range statement.AppendWords(nil, "regtype regconfig regdictionary regcollation regoper regoperator") {
-		if i.missingNameError != nil { // A cast to one of these types looks up a computed name.
-			i.byWord[word] |= usesMissingName
-		}
+	if i.hasMissingName { // A cast to one of these types looks up a computed name.
+		i.addWords("regtype regconfig regdictionary regcollation regoper regoperator", usesMissingName)
+	}
+	if i.missingLocaleError != nil {
+		i.addWords(collationWords, looksUpCollation)
+		i.addWords("regcollation", localeEffects)
 	}
 }
 
@@ -162,10 +167,10 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 		return errUnknownSetting
 	case found&catchesErrors == 0:
 		return nil
-	case found&(usesMissingName|computesSQL) != 0 && s.definitionIndex.missingNameError != nil:
-		return s.definitionIndex.missingNameError
-	case found&(usesMissingName|callsDeniedFunction) != 0:
+	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:
 		return errUnavailableObject
+	case found&looksUpCollation != 0 && found&(namesMissingLocale|computesSQL) != 0 && s.definitionIndex.missingLocaleError != nil:
+		return s.definitionIndex.missingLocaleError
 	case found&needsSuperuser != 0 && (s.login.canBecomeSuperuser || found&runsAsSuperuser != 0):
 		return errNeedsSuperuser
 	case found&lowersMessageLevel != 0 && s.canConversionFail(): // The conversion of a traced record could fail.
@@ -195,6 +200,9 @@ func (s *session) findHiddenError(found *plantrace.Findings) *pgwire.Error {
 		return errAlteredTrace
 	} else if called != 0 || len(found.CommandWords) > 0 { // A cached plan or an earlier statement's cursor can run the handler.
 		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser | changesSettings)
+	}
+	if r.reachedEffects&computesSQL != 0 { // Its text can be a constant of the query.
+		r.reachedEffects |= r.possibleEffects & localeEffects
 	}
 	return s.checkHandlers(r.reachedEffects)
 }

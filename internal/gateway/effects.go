@@ -60,10 +60,14 @@ const (
 	altersTrace
 	lowersMessageLevel
 	namesWrite
+	// namesMissingLocale is set if it has the name of a kindLocale, and looksUpCollation if it has one of collationWords while one exists.
+	namesMissingLocale
+	looksUpCollation
 
 	// handlerEffects matter only through checkHandlers and the trace.
 	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | namesSuperuserParameter |
-		runsAsSuperuser | altersTrace | lowersMessageLevel | namesWrite
+		runsAsSuperuser | altersTrace | lowersMessageLevel | namesWrite | localeEffects
+	localeEffects = namesMissingLocale | looksUpCollation
 )
 
 // effectIndex holds the effects that a word gives a statement.
@@ -73,10 +77,11 @@ type effectIndex struct {
 	// global holds the effects of operators, casts and other definitions that a statement can use without a word.
 	global statementEffects
 	// byCall holds the errors that a call of a function can raise without a further query tree.
-	byCall map[uint32]statementEffects
-	// missingNameError is nil unless the store lacks a name that the primary has.
-	missingNameError *pgwire.Error
-	graph            definitionGraph
+	byCall         map[uint32]statementEffects
+	hasMissingName bool
+	// missingLocaleError is nil unless the store lacks a locale that the primary has.
+	missingLocaleError *pgwire.Error
+	graph              definitionGraph
 }
 
 var builtinEffects = makeEffectIndex(map[statementEffects]string{
@@ -112,11 +117,15 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 func makeEffectIndex(wordLists map[statementEffects]string) *effectIndex {
 	index := &effectIndex{byWord: map[statement.TokenHash]statementEffects{}}
 	for effect, wordList := range wordLists {
-		for _, word := range statement.AppendWords(nil, wordList) {
-			index.byWord[word] |= effect
-		}
+		index.addWords(wordList, effect)
 	}
 	return index
+}
+
+func (i *effectIndex) addWords(wordList string, effect statementEffects) {
+	for _, word := range statement.AppendWords(nil, wordList) {
+		i.byWord[word] |= effect
+	}
 }
 
 func (i *effectIndex) getEffects(words []statement.TokenHash) statementEffects {

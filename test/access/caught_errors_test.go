@@ -110,14 +110,23 @@ func TestHandlerCannotHideAMissingLocale(t *testing.T) {
 		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY"}')).* FROM pg_collation c WHERE collname = 'POSIX';
 		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
 		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
+		CREATE FUNCTION try_selectively(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';
+			EXCEPTION WHEN undefined_object THEN RETURN 'fallback'; END $$;
+		CREATE FUNCTION try_order(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('TABLE note ORDER BY body COLLATE %I', $1); RETURN 'done';` + handler + `
+		CREATE FUNCTION try_type(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1::regtype;` + handler + `
 		CREATE FUNCTION try_lookup(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN $1::regcollation;` + handler + `
 		CREATE FUNCTION try_number(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN ($1 COLLATE "C")::int;` + handler})
 	alice := formatLogin("alice")
 	for _, sql := range []string{
-		"SELECT try_collation()", "SELECT try(body) FROM note", `SELECT try_lookup('"xx' || '_YY"')`,
+		"SELECT try_collation()", "SELECT try_selectively(body) FROM note", `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx' || '_YY"')`,
+		"SELECT try_order('xx' || '_YY')", "SELECT try('SELECT try_' || 'collation()')", `SELECT try_lookup('"xx' || '_YY"')`,
 		`DO 'BEGIN PERFORM ''a'' COLLATE "xx_YY"; EXCEPTION WHEN undefined_object THEN NULL; END'`,
 	} {
 		c.checkReplica(alice, sql, `55000 the query can use a locale that the primary has and this replica lacks, such as "xx_YY"...`)
 	}
 	c.checkBoth(alice, "SELECT try_collation, try_number('a') FROM note AS n (try_collation)", "1|fallback")
+	c.checkBoth(alice, "SELECT try('TABLE note'), try('SELECT 1 / 0'), try_type('int'), try('SELECT ''xx_YY''')", "done|fallback|integer|done")
+	// A physical standby that lacks the locale also raises an error here, which this handler catches.
+	c.checkReplica(alice, "SELECT try(body) FROM note", "fallback")
 }

@@ -29,7 +29,9 @@ It was first left open, because a standby on that machine also raises an error t
 |---|---|
 | Search the text for `COLLATE "name"`, as was done for functions | It misses SQL that comes from a parameter or a table, and refuses a name that the primary lacks too. Removed. |
 | Rows in the store's `pg_collation` for the primary's locales | A standby's error, and no refusal. But definitions could use them, and fail during apply. Not built. |
-| **Chosen:** the database's description lists the primary's locales, and those that the store lacks are missing names | Exact for named locales. A replica with fewer locales than its primary refuses each handler around computed SQL, and the error names a locale. |
+| The database's description lists the primary's locales, and those that the store lacks are missing names | No error is hidden. But two machines with different ICU versions always differ in unused locales, and then each handler around computed SQL or a cast such as `::regtype` was refused. |
+| Count the scans of `pg_collation`'s name index in the transaction | The catalog cache keeps a failed lookup, so only a session's first one shows. Not built. |
+| **Chosen:** that list, but a missing locale counts only if the statement or its definitions have `COLLATE`, `regcollation` or a handler for `undefined_object` | Ordinary computed SQL runs. A `COLLATE` that comes from a table or a parameter is missed. `WHEN OTHERS` then runs as on a standby without the locale, except that its SQLSTATE differs and that it also runs if nothing uses the collation. |
 
 **A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
 Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one
