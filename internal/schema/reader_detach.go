@@ -19,6 +19,7 @@ import (
 //  2. For DDL and for apply's rows, the child is an ordinary table. Only pg_inherits and its relpartbound show the link.
 //  3. RunMaintenance releases it, without an exclusive lock, once no older snapshot can be read.
 //  4. A change that excludes the readers of the parent, of its ancestors or of the child's tree first releases it, and excludes the parent's readers.
+//  5. The parent also has an attached partition, or else its guard refuses the snapshots that had one.
 
 // lockRetainedPartitions keeps RunMaintenance from writing their catalog rows during this reconciliation.
 func (r *reconciler) lockRetainedPartitions(ctx context.Context) error {

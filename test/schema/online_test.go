@@ -19,7 +19,9 @@ const onlineFixture = `
 	CREATE TABLE scan_1_all PARTITION OF scan_1 FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 	CREATE TABLE scan_2 PARTITION OF scan FOR VALUES FROM (200) TO (300);
 	CREATE TABLE scan_3 PARTITION OF scan FOR VALUES FROM (300) TO (400);
-	INSERT INTO scan SELECT n, n % 10, n FROM generate_series(0, 399) n;
+	CREATE TABLE scan_6 PARTITION OF scan FOR VALUES FROM (600) TO (700);
+	INSERT INTO scan SELECT n, n % 10, n FROM generate_series(0, 399) n UNION ALL VALUES (600, 0, 1);
+	CREATE TABLE visit (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE visit_1 PARTITION OF visit FOR VALUES IN (1); INSERT INTO visit VALUES (1);
 	CREATE MATERIALIZED VIEW total AS SELECT port_id, sum(weight) AS weight FROM scan GROUP BY 1; CREATE UNIQUE INDEX ON total (port_id);
 	CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';`
 
@@ -93,7 +95,8 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		}
 
 		// A snapshot between two detaches keeps its running query, but cannot plan the first partition.
-		pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
+		pgtest.Exec(t, holding, "BEGIN")
+		expectedBeforeBoth := pgtest.QueryValue[string](t, holding, onlineSummarySQL)
 		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY")
 		c.WaitUntilCaughtUp(t)
 		expected := pgtest.QueryValue[string](t, primary, onlineSummarySQL)
@@ -106,7 +109,11 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		checkRefused(t, late, onlineSummarySQL, "40001")
 		pgtest.Exec(t, late, "ROLLBACK")
 		checkCurrent(late, onlineSummarySQL, onlineSummarySQL)
-		pgtest.Exec(t, holding, onlineSummarySQL+"; COMMIT")
+		pgtest.Exec(t, store, "ANALYZE public.scan")
+		if actual := pgtest.QueryValue[string](t, holding, onlineSummarySQL); actual != expectedBeforeBoth {
+			t.Errorf("a transaction from before two detaches read %q, expected %q", actual, expectedBeforeBoth)
+		}
+		pgtest.Exec(t, holding, "COMMIT")
 		const releasedSQL = "FROM pg_class WHERE relname IN ('scan_2', 'scan_3') AND relpartbound IS NULL"
 		pgtest.WaitUntil(t, "both partitions are released", func() bool { return pgtest.QueryValue[int](t, store, "SELECT count(*) "+releasedSQL) == 2 })
 		if count := pgtest.QueryValue[int](t, store, "SELECT count(DISTINCT xmin::text) "+releasedSQL); count != 1 {
@@ -114,6 +121,14 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		}
 		c.ExecPrimary(t, "ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
 		c.WaitUntilCaughtUp(t)
+
+		// ANALYZE clears relhassubclass of a parent without an attached partition, and the planner then scans no retained one.
+		pgtest.Exec(t, holding, "BEGIN; SELECT")
+		c.ExecPrimary(t, "ALTER TABLE visit DETACH PARTITION visit_1 CONCURRENTLY")
+		c.WaitUntilCaughtUp(t)
+		pgtest.Exec(t, store, "ANALYZE public.visit")
+		checkRefused(t, holding, "TABLE visit", "40001")
+		pgtest.Exec(t, holding, "ROLLBACK")
 
 		// These changes do not fit beside a retained partition, and so end its older readers.
 		for _, command := range []string{

@@ -49,6 +49,9 @@ New readers still wait for the copy, now for 5 s. The copy's vacuum must not tru
 
 - Maintenance had no access to the snapshots, took "no epoch" for "no reader", and released a link early. An older transaction then lacked that partition's rows. The test now waits for a round of maintenance.
 - Each link was released in its own transaction. With 75 detaches beside four readers, one read in about 9,000 failed with "missing relpartbound": PostgreSQL retries that race only once.
+- A parent's last partition was retained too. The store's next `ANALYZE` of the parent found no child and cleared `relhassubclass`, which the planner reads from the newest catalog.
+  An older transaction then read no rows, without an error, in 2 of 16 runs of the test on overloaded CPUs. That detach now excludes the parent's readers. Skipping the `ANALYZE` would need a lock shared with each task that runs one.
+- Each repetition restarted the store's `statement_timeout`, so a series of changes could keep a query running for the maximum snapshot age. The first repetition now reads the setting, and none starts after that time.
 - A query became repeatable only with the response to its snapshot's import. The cancel request of an interruption can hit that import, and about one repetition in 60 that met a deferral then failed.
 
 **Not solved.** `ATTACH PARTITION` of a table with rows still fails an older transaction's later query of the parent. PostgreSQL has no link that only newer snapshots see. An empty table needs none.

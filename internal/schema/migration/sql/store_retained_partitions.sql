@@ -17,6 +17,10 @@ CREATE OR REPLACE FUNCTION slipstream.retain_partition(parent oid, child oid) RE
 DECLARE
     tree oid[] := ARRAY(SELECT relid FROM pg_partition_tree(child));
 BEGIN
+    -- ANALYZE clears relhassubclass of a parent without an attached partition, and no plan then has a retained one.
+    IF NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = parent AND inhrelid <> child AND NOT inhdetachpending) THEN
+        RETURN false;
+    END IF;
     -- The guard of the parent finds the unreadable and the untrusted partitions in the newest catalog.
     IF (SELECT partdefid <> 0 FROM pg_partitioned_table WHERE partrelid = parent) OR EXISTS (SELECT FROM slipstream.table_state
         WHERE store_oid = ANY (tree || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(parent))) AND (state <> 'ready' OR row_check IS NOT NULL)) THEN
