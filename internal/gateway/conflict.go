@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -20,8 +23,10 @@ const (
 // Its repetition gets none.
 const repeatableGraceTime = 50 * time.Millisecond
 
+var errStatementTimeout = pgwire.NewError(pgerrcode.QueryCanceled, "canceling statement due to statement timeout")
+
 // conflictHistory holds the conflicts of a transaction's first query. Each wait for one cause is limited. Their number and
-// the time that the query runs in between are not, except by Config.MaxSnapshotAge.
+// the time that the query runs in between are not, except by statement_timeout and Config.MaxSnapshotAge.
 type conflictHistory struct {
 	// firstAt is zero until the first one.
 	firstAt time.Time
@@ -31,6 +36,9 @@ type conflictHistory struct {
 	// latestSnapshotID is that of the latest failed attempt.
 	latestSnapshotID  string
 	interruptionCount int
+	// statementTimeout is 0 if it is disabled, and until a repetition has read it. isTimeoutQueued is set once the attempt includes that request.
+	statementTimeout time.Duration
+	isTimeoutQueued  bool
 }
 
 // conflictCause identifies what a query waits for.
@@ -88,10 +96,20 @@ func (s *session) resolveConflict() bool {
 		return context.Cause(ctx)
 	}
 	return remaining > 0 && time.Since(history.firstAt) < s.server.config.MaxSnapshotAge && s.repeatAttempt(requirement, func() {
-		if err := s.runWait(waitForSnapshot); err != nil {
+		if history.statementTimeout > 0 && time.Since(history.firstAt) >= history.statementTimeout {
+			s.fail(errStatementTimeout)
+		} else if err := s.runWait(waitForSnapshot); err != nil {
 			s.fail(convertError(err))
 		}
 	})
+}
+
+// queueStatementTimeout precedes the repetition of an interrupted query. The store's timer restarts with each one, and so may never expire.
+func (s *session) queueStatementTimeout() {
+	if history := &s.transaction.conflicts; history.interruptionCount > 0 && !history.isTimeoutQueued {
+		history.isTimeoutQueued = true
+		s.backend.queueRowQuery("SHOW statement_timeout", func(values []string) { history.statementTimeout, _ = parseDuration(values[0]) })
+	}
 }
 
 // getSchemaChangeTimeout returns how long a statement waits for one schema change.

@@ -162,6 +162,7 @@ func (s *session) repeatAttempt(requirement snapshot.FreshnessRequirement, wait 
 	if s.hasError || !s.reopenBlock(previous, requirement) {
 		return false
 	}
+	s.queueStatementTimeout()
 	b.requests, b.output = append(b.requests, a.requests...), append(b.output, a.output...)
 	for _, repeated := range a.requests {
 		if repeated.changesStatement {

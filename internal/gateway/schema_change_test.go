@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -43,6 +47,26 @@ func TestLockHolderStartsAgainUnlessItHasSentARow(t *testing.T) {
 		t.Errorf("query from after the barrier: got %q, expected %q", actual, expected)
 	}
 	later.expect("SHOW work_mem; COMMIT", "3MB I")
+}
+
+func TestStatementTimeoutEndsEndlessRepetitions(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t, func(config *Config) { config.interruptTimeout = testTimeout / 4 })
+	client := r.connect("options='-c slipstream.wait_timeout=1min'")
+	client.expect("BEGIN; SET LOCAL statement_timeout = '1s'", "T")
+	client.send(&pgproto3.Query{String: "SELECT pg_sleep(600)"})
+	ctx, cancel := context.WithCancel(t.Context())
+	var interrupter sync.WaitGroup
+	interrupter.Go(func() {
+		for hasBegun := false; notify.Sleep(ctx, 20*time.Millisecond); r.publish() {
+			if hasBegun = hasBegun || r.server.RepeatReader(client.conn.PID()); hasBegun {
+				r.server.InterruptReader(client.conn.PID()) // Unlike RepeatReader, it spares no starved query.
+			}
+		}
+	})
+	defer interrupter.Wait()
+	defer cancel()
+	client.expectResponse("repeated query", "!57014 E")
 }
 
 func TestReadOfATableThatIsBeingCopiedWaits(t *testing.T) {
