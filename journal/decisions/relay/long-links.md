@@ -31,7 +31,7 @@ A logical seed from a distant primary depends on that machine's default: it ran 
 
 Two empty replicas behind one following relay both got the upstream relay's peers, and both cloned one of those, one after the other (32 s and 60 s for 567 MB).
 
-The relay now names its oldest holder, and later replicas wait for that one as long as it says that it is cloning: 38 s and 43 s for 743 MB, and one crossing.
+The relay now names its oldest holder, and later replicas wait for that one as long as it says that its seed has not failed: 38 s and 43 s for 743 MB, and one crossing.
 Withholding the upstream peers instead would have been shorter, but a first replica that fails for good would then block the region. The wait is only an optimization, and ends by itself.
 
 The first version waited until the relay listed that replica. It was still stale for a moment then, refused, and the second replica fell back to a logical seed from the primary. The wait now ends when it offers a clone.
