@@ -58,9 +58,12 @@ func TestStatementTimeoutEndsEndlessRepetitions(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var interrupter sync.WaitGroup
 	interrupter.Go(func() {
-		for hasBegun := false; notify.Sleep(ctx, 20*time.Millisecond); r.publish() {
-			if hasBegun = hasBegun || r.server.RepeatReader(client.conn.PID()); hasBegun {
-				r.server.InterruptReader(client.conn.PID()) // Unlike RepeatReader, it spares no starved query.
+		// Each attempt is interrupted once, while it sleeps.
+		for interruptedCount := -1.0; notify.Sleep(ctx, 20*time.Millisecond); r.publish() {
+			if importCount := readCounterMetric(t, r.server.metrics.importedSnapshots); importCount > interruptedCount &&
+				pgtest.QueryValue[bool](t, r.admin, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'PgSleep')", client.conn.PID()) {
+				interruptedCount = readCounterMetric(t, r.server.metrics.importedSnapshots)
+				r.server.InterruptReader(client.conn.PID())
 			}
 		}
 	})
