@@ -322,7 +322,7 @@ func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable [
 				found |= needsSuperuser
 			}
 			if body.isOwn {
-				found &^= handlerEffects | namesRequirement
+				found &^= handlerEffects | namesRequirement | readsPartitionBounds
 			}
 			found |= byOwner[version.OwnerOID] | body.effects
 			for _, oid := range body.referencedOIDs {

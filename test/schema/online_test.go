@@ -142,6 +142,8 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			c.WaitUntilCaughtUp(t)
 			pgtest.Exec(t, late, "BEGIN; SELECT")
 			checkRefused(t, late, "TABLE pg_inherits", "concurrently detached partition")
+			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
+			checkRefused(t, late, "SELECT relpartbound FROM pg_class", "concurrently detached partition")
 			c.ExecPrimary(t, command)
 			c.WaitUntilCaughtUp(t)
 			checkRefused(t, holding, onlineSummarySQL, "40001")
