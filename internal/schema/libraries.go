@@ -23,7 +23,7 @@ import (
 //
 // The primary's versions are in the database's description, which a relay renews before replicas publish a commit that follows a restart.
 // Time zone data has no version, so it always counts as different. Apply itself compares the libraries that PostGIS loads.
-// Both can differ between two sessions of the primary, so a value that depends on them also has to arrive with its row.
+// Both can differ between two sessions of the primary, so a value that depends on them has to arrive with its row, or pass libraries_files.go.
 
 const zoneRules = "the rules of a time zone, whose version cannot be compared"
 

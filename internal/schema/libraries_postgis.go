@@ -43,6 +43,16 @@ func readPostGISVersions(ctx context.Context, conn *pgx.Conn) (libraryVersions, 
 	return versions, err
 }
 
+// loadPostGISVersions calls readPostGISVersions once for each connection. A session keeps the libraries that it has loaded.
+func loadPostGISVersions(ctx context.Context, conn *pgx.Conn) (versions libraryVersions, err error) {
+	const cacheKey = "slipstream.postgis_versions"
+	if versions, _ = conn.PgConn().CustomData()[cacheKey].(libraryVersions); len(versions) == 0 {
+		versions, err = readPostGISVersions(ctx, conn)
+		conn.PgConn().CustomData()[cacheKey] = versions
+	}
+	return versions, err
+}
+
 // callFunction calls a function without parameters by its OID. The owner of its schema can make its name mean other code at any time.
 func callFunction(ctx context.Context, conn *pgconn.PgConn, oid uint32) (result string, callErr error) {
 	conn.Frontend().Send(&pgproto3.FunctionCall{Function: oid})
@@ -69,20 +79,12 @@ func callFunction(ctx context.Context, conn *pgconn.PgConn, oid uint32) (result 
 // comparePostGIS returns a differentLibraryError unless store has the primary's versions.
 // While the primary does not answer, its last versions hold: an outage must not make these tables unreadable.
 func (c *RowComparer) comparePostGIS(ctx context.Context, store *pgx.Conn) error {
-	const cacheKey = "slipstream.postgis_versions" // A session keeps the libraries that it has loaded.
-	read := func(ctx context.Context, conn *pgx.Conn) (versions libraryVersions, err error) {
-		if versions, _ = conn.PgConn().CustomData()[cacheKey].(libraryVersions); len(versions) == 0 {
-			versions, err = readPostGISVersions(ctx, conn)
-			conn.PgConn().CustomData()[cacheKey] = versions
-		}
-		return versions, err
-	}
-	storeVersions, err := read(ctx, store)
+	storeVersions, err := loadPostGISVersions(ctx, store)
 	if err != nil {
 		return err
 	}
 	err = c.usePrimary(ctx, func(ctx context.Context, primary *pgx.Conn) error {
-		versions, err := read(ctx, primary)
+		versions, err := loadPostGISVersions(ctx, primary)
 		if err = cmp.Or(err, primary.Ping(ctx)); err == nil && len(versions) > 0 { // A restart has ended the connection.
 			c.postGISVersions.Store(&versions)
 		}

@@ -81,6 +81,8 @@ type RowComparer struct {
 	connectPrimary func(context.Context) (*pgx.Conn, error)
 	// postGISVersions are the primary's latest, or nil.
 	postGISVersions atomic.Pointer[libraryVersions]
+	// uniformPositions maps a fileVersion to the primary's position from which all writers have it, or to "" once the store has passed that.
+	uniformPositions sync.Map
 
 	mutex   sync.Mutex
 	primary *pgx.Conn
@@ -115,6 +117,14 @@ func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, check *t
 		rows = rows[rowCount:]
 	}
 	return nil
+}
+
+// CompareUnsentRows is CompareRows for rows that lack the primary's values of check.SessionColumns.
+func (c *RowComparer) CompareUnsentRows(ctx context.Context, store *pgx.Conn, check *tablestate.RowCheck, rows []string) error {
+	if err := c.CompareRows(ctx, store, check, rows); err != nil {
+		return err
+	}
+	return c.checkLibraryFiles(ctx, store, check)
 }
 
 func (c *RowComparer) confirmRows(ctx context.Context, store *pgx.Conn, check *tablestate.RowCheck, rows []string) error {

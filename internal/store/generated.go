@@ -14,12 +14,12 @@ import (
 
 // A generated value can depend on its writer's session: on its TimeZone, and on the zone files and libraries that it has loaded.
 // The source then sends the value, and apply compares it with the one that the store has computed. A difference leaves the table to a copy,
-// which refuses it while the primary has such a row. So does a value that the source has not sent, unless its only time zone is UTC.
+// which refuses it while the primary has such a row. A value that the source has not sent is left to RowComparer.CompareUnsentRows.
 
 var (
-	errOtherGeneratedValue  = errors.New("the primary has stored another value than this replica computes")
-	errUnsentGeneratedValue = errors.New("the source has not sent a value that depends on time zone data or PostGIS; " +
-		"use the wal source or PostgreSQL 18, or a trigger in place of the generated column")
+	errOtherGeneratedValue = errors.New("the primary has stored another value than this replica computes")
+	errUnsentKeylessValue  = errors.New("the source has not sent an updated row's value that depends on time zone data or PostGIS; " +
+		"give the table a primary key, or use the wal source from PostgreSQL 15 on")
 )
 
 // isComparable reports whether value, which the source has sent for the generated column c, is the stored one. pgoutput rounds the text of some types.
@@ -95,9 +95,7 @@ func (s *session) addKeepingUpdate(operation *rowset.Operation, rows *unverified
 		if definition.rowCheck == nil || !slices.Contains(definition.rowCheck.SessionColumns, listed.Name) {
 			continue
 		}
-		marks := make([]byte, len(definition.storeColumns))
-		marks[index] = 1
-		before := rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: string(marks)}
+		before := rowset.Operation{Table: operation.Table, Kind: operation.Kind, Unchanged: definition.markStoreColumn(index)}
 		after := before
 		var values []change.Value
 		for _, row := range operation.Rows {
@@ -123,6 +121,61 @@ func (s *session) addKeepingUpdate(operation *rowset.Operation, rows *unverified
 	for _, addHash := range laterHashes {
 		addHash()
 	}
+}
+
+// addRecomputation precedes the update or delete of rows whose unsent values the primary may have kept. They can stem from earlier library files than
+// a confirmation uses. So the store first computes them from the old inputs, and rows.failure is set if one of RowCheck.SessionColumns then changes.
+func (s *session) addRecomputation(operation *rowset.Operation, rows *unverifiedRows) {
+	definition := rows.definition
+	keys := rowset.Operation{Table: operation.Table, Kind: rowset.Update, Rows: make([]rowset.Row, len(operation.Rows))}
+	for index, row := range operation.Rows {
+		keys.Rows[index].Key = row.Key
+	}
+	if len(definition.listRecomputingAssignments()) == 0 {
+		rows.failure = errOtherGeneratedValue
+		return
+	}
+	earlierHashes := map[int]string{}
+	addHashes := func(onHash func(index int, hash string)) {
+		for index, listed := range definition.storeColumns {
+			if slices.Contains(definition.rowCheck.SessionColumns, listed.Name) {
+				hashed := keys
+				hashed.Unchanged = definition.markStoreColumn(index)
+				s.addArrayStatement(&hashed, hashKeptGenerated, nil).onRow = func(values [][]byte) { onHash(index, string(values[0])) }
+			}
+		}
+	}
+	addHashes(func(index int, hash string) { earlierHashes[index] = hash })
+	s.addArrayStatement(&keys, recomputeGenerated, nil)
+	addHashes(func(index int, hash string) {
+		if hash != earlierHashes[index] {
+			rows.failure = errOtherGeneratedValue
+		}
+	})
+}
+
+// markStoreColumn returns the statementKey.unchanged of hashKeptGenerated.
+func (d *tableDefinition) markStoreColumn(index int) string {
+	marks := make([]byte, len(d.storeColumns))
+	marks[index] = 1
+	return string(marks)
+}
+
+// listRecomputingAssignments assigns each of RowCheck.SessionInputs that an update can assign to itself.
+func (d *tableDefinition) listRecomputingAssignments() (assignments []string) {
+	for _, input := range d.columns {
+		if !input.IsAlwaysIdentity && slices.Contains(d.rowCheck.SessionInputs, input.Name) {
+			assignments = append(assignments, input.QuotedName+" = target."+input.QuotedName)
+		}
+	}
+	return assignments
+}
+
+func (d *tableDefinition) buildRecomputation(built *rowStatement, key statementKey) {
+	condition := d.addKeyCondition(built, key)
+	built.description = "compute the generated values of " + d.name
+	built.sql = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s",
+		d.name, strings.Join(d.listRecomputingAssignments(), ", "), built.formatSource(), condition)
 }
 
 // buildKeptValueHash returns one hash of the rows' values in the column of storeColumns that key.unchanged marks.

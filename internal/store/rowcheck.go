@@ -16,8 +16,8 @@ type unverifiedRows struct {
 	definition *tableDefinition
 	// inputs are the values of tablestate.RowCheck.FormatInputs, once the pipeline has run.
 	inputs []string
-	// needsConfirmation is set by addRowCheck.
-	needsConfirmation bool
+	// needsConfirmation and lacksSessionValue are set by addRowCheck.
+	needsConfirmation, lacksSessionValue bool
 	// failure is set if no confirmation can replace a copy.
 	failure error
 }
@@ -25,15 +25,26 @@ type unverifiedRows struct {
 // addRowCheck appends the operation's unverifiedRows to pending, if it has any. It precedes the operation's own statements.
 func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Operation) []*unverifiedRows {
 	definition := operation.Table.Definition.(*tableDefinition)
-	if definition.rowCheck == nil || operation.Kind == rowset.Delete {
+	if definition.rowCheck == nil {
 		return pending
 	}
-	rows := &unverifiedRows{definition: definition, needsConfirmation: true}
-	if definition.lacksSessionValue(operation) {
-		rows.failure = errUnsentGeneratedValue
-	} else if definition.assignsColumn(operation, definition.rowCheck.Columns) {
+	rows := &unverifiedRows{definition: definition}
+	if operation.Kind == rowset.Delete {
+		if !operation.HasSplitUpdates || len(definition.key) == 0 || len(definition.rowCheck.SessionColumns) == 0 {
+			return pending
+		}
+		s.addRecomputation(operation, rows)
+		return append(pending, rows)
+	}
+	rows.needsConfirmation, rows.lacksSessionValue = true, definition.lacksSessionValue(operation)
+	if rows.lacksSessionValue && operation.Kind != rowset.Insert {
+		s.addRecomputation(operation, rows)
+	} else if rows.lacksSessionValue && operation.HasSplitUpdates && len(definition.key) == 0 {
+		rows.failure = errUnsentKeylessValue
+	}
+	if definition.assignsColumn(operation, definition.rowCheck.Columns) {
 		s.addArrayStatement(operation, listComparedInputs, nil).onRow = func(values [][]byte) { rows.inputs = append(rows.inputs, string(values[0])) }
-	} else if !definition.rowCheck.ComparesPostGIS {
+	} else if !definition.rowCheck.ComparesPostGIS && !rows.lacksSessionValue {
 		return pending
 	}
 	return append(pending, rows)
@@ -59,8 +70,10 @@ func (s *session) verifyRows(ctx context.Context, pending []*unverifiedRows) err
 	}
 	for _, rows := range pending {
 		err := rows.failure
-		if err == nil && rows.needsConfirmation {
-			err = s.store.config.Schema.RowComparer.CompareRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
+		if comparer := s.store.config.Schema.RowComparer; err == nil && rows.lacksSessionValue {
+			err = comparer.CompareUnsentRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
+		} else if err == nil && rows.needsConfirmation {
+			err = comparer.CompareRows(ctx, s.conn, rows.definition.rowCheck, rows.inputs)
 		}
 		if id := rows.definition.id; rows.failure != nil || pgclient.IsDefinitionFailure(err) {
 			return &rowset.TableError{Table: id, Err: fmt.Errorf("%w: %w", change.UnverifiedRowError{Table: id}, err)}

@@ -177,7 +177,8 @@ func splitRow(values []change.Value, operation *rowset.Operation, index int) []c
 }
 
 func countExpectedRows(operation *rowset.Operation, lookup lookupMethod) (rowCount int) {
-	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated || lookup == hashKeptGenerated {
+	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates || lookup == listOtherGenerated || lookup == hashKeptGenerated ||
+		lookup == recomputeGenerated {
 		return anyRowCount
 	}
 	for index := range operation.Rows {

@@ -46,6 +46,8 @@ const (
 	listOtherGenerated
 	// hashKeptGenerated is the statement of buildKeptValueHash.
 	hashKeptGenerated
+	// recomputeGenerated is the statement of buildRecomputation.
+	recomputeGenerated
 )
 
 func (m lookupMethod) writesRows() bool { return m <= byAddress }
@@ -148,6 +150,8 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		d.buildGeneratedComparison(built, key)
 	case key.lookup == hashKeptGenerated:
 		d.buildKeptValueHash(built, key)
+	case key.lookup == recomputeGenerated:
+		d.buildRecomputation(built, key)
 	case kind == rowset.Insert:
 		values := d.addAssignedColumns(built)
 		built.description = "INSERT into " + d.name

@@ -16,37 +16,6 @@ func sendsGeneratedValues(t *testing.T, c *clustertest.Cluster) bool {
 		pgtest.QueryValue[bool](t, c.ConnectPrimary(t), "SELECT current_setting('server_version_num')::int >= 180000")
 }
 
-// The writer can have loaded other zone files than any session that could confirm its rows, so only a copy has its values.
-func TestUnsentValueOfATimeZoneCausesACopy(t *testing.T) {
-	t.Parallel()
-	const columns = "(id int PRIMARY KEY, moment timestamptz DEFAULT 'epoch', local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE '%s') STORED)"
-	scripts := map[string]string{
-		"inserted": "INSERT INTO inserted VALUES (2)",
-		"updated":  "UPDATE updated SET moment = moment",
-		"moved":    "UPDATE moved SET id = 2",
-		"reloaded": "TRUNCATE reloaded; INSERT INTO reloaded SELECT generate_series(1, 20000)",
-		"deleted":  "DELETE FROM deleted",
-		"utc":      "INSERT INTO utc VALUES (2)",
-	}
-	var fixture string
-	for table := range scripts {
-		zone := map[bool]string{false: "Asia/Seoul", true: "UTC"}[table == "utc"]
-		fixture += fmt.Sprintf("CREATE TABLE %s %s; INSERT INTO %[1]s VALUES (1);", table, fmt.Sprintf(columns, zone))
-	}
-	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: fixture, AllowsRepairs: true})
-	isSent := sendsGeneratedValues(t, c)
-	for table, script := range scripts {
-		generation := getGeneration(t, c, table)
-		c.ExecPrimary(t, script)
-		waitForCopies(t, c)
-		expectsCopy := !isSent && table != "deleted" && table != "utc"
-		if isCopied := getGeneration(t, c, table) != generation; isCopied != expectsCopy {
-			t.Errorf("after %s the table was copied: %t, expected %t", script, isCopied, expectsCopy)
-		}
-	}
-	c.CompareTables(t)
-}
-
 func TestKeptGeneratedValueIsNotReplacedByAnother(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `
@@ -54,7 +23,7 @@ func TestKeptGeneratedValueIsNotReplacedByAnother(t *testing.T) {
 			label text GENERATED ALWAYS AS (repeat(extract(hour FROM moment AT TIME ZONE 'Asia/Seoul')::text, 9000)) STORED);
 		ALTER TABLE event ALTER label SET STORAGE EXTERNAL; INSERT INTO event VALUES (1), (2)`})
 	if !sendsGeneratedValues(t, c) {
-		t.Skip("every update copies the table")
+		t.Skip("TestUpdateKeepsTheValueOfEarlierZoneFiles covers this source")
 	}
 	generation := getGeneration(t, c, "event")
 	c.ExecPrimary(t, "UPDATE event SET view_count = 1")
@@ -69,6 +38,48 @@ func TestKeptGeneratedValueIsNotReplacedByAnother(t *testing.T) {
 	if getGeneration(t, c, "event") == generation {
 		t.Error("the store has changed a value that the primary has kept, and the table was not copied")
 	}
+}
+
+// The primary keeps a generated value whose inputs an update does not assign, while the store computes it again.
+func TestUpdateKeepsTheValueOfEarlierZoneFiles(t *testing.T) {
+	t.Parallel()
+	const columns = "moment timestamptz DEFAULT 'epoch', local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'Asia/Seoul') STORED"
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, Fixture: fmt.Sprintf(`
+		CREATE TABLE updated (id int PRIMARY KEY, view_count int, %s); CREATE TABLE moved (LIKE updated INCLUDING ALL); CREATE TABLE keyless (id int, %[1]s);
+		INSERT INTO updated VALUES (1); INSERT INTO moved VALUES (1); INSERT INTO keyless VALUES (1)`, columns)})
+	if sendsGeneratedValues(t, c) {
+		t.Skip("pgoutput sends the values")
+	}
+	for table, assignment := range map[string]string{"updated": "view_count = 1", "moved": "id = 2", "keyless": "id = 2"} {
+		// While the store's catalog has no generated column, its row takes a value that stands for one of earlier zone files.
+		const catalogSQL = "UPDATE pg_attribute SET attgenerated = '%s' WHERE attrelid = 'public.%s'::regclass AND attname = 'local';"
+		pgtest.Exec(t, c.ConnectStore(t, 0), fmt.Sprintf(catalogSQL, "", table)+
+			"UPDATE public."+table+" SET local = local + '1 hour';"+fmt.Sprintf(catalogSQL, "s", table))
+		generation := getGeneration(t, c, table)
+		c.ExecPrimary(t, "UPDATE "+table+" SET "+assignment)
+		waitForCopies(t, c)
+		if getGeneration(t, c, table) == generation {
+			t.Errorf("the store has replaced a value of table %s that the primary has kept, and the table was not copied", table)
+		}
+	}
+	c.CompareTables(t)
+}
+
+// Before version 18, pgoutput sends no generated values.
+func TestUnsentValueOfATimeZoneCausesNoCopy(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `CREATE TABLE event (id int PRIMARY KEY, moment timestamptz DEFAULT now(),
+		day date GENERATED ALWAYS AS ((moment AT TIME ZONE 'Europe/Berlin')::date) STORED)`})
+	expected := getGeneration(t, c, "event")
+	for _, script := range []string{"INSERT INTO event VALUES (1)", "UPDATE event SET moment = 'epoch'", "UPDATE event SET id = 2"} {
+		c.ExecPrimary(t, script)
+		c.CompareTables(t)
+		if actual := getGeneration(t, c, "event"); actual != expected {
+			t.Fatalf("after %s, the table has the generation %d, expected %d", script, actual, expected)
+		}
+	}
+	c.ExecPrimary(t, "TRUNCATE event; INSERT INTO event SELECT generate_series(1, 20000)")
+	c.CompareTables(t)
 }
 
 func TestRowWithAbbreviationIsComparedWithTheStoredValue(t *testing.T) {
@@ -94,7 +105,7 @@ func checkRowsWithAbbreviations(t *testing.T, source string) {
 	if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, c.ConnectPrimary(t), sql); actual != expected {
 		t.Errorf("%s returned %s, expected %s", sql, actual, expected)
 	}
-	if actual := getGeneration(t, c, "named"); actual != expectedGeneration && sendsGeneratedValues(t, c) {
+	if actual := getGeneration(t, c, "named"); actual != expectedGeneration {
 		t.Errorf("the table with a full name has the generation %d, expected %d", actual, expectedGeneration)
 	}
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
@@ -109,9 +120,8 @@ func TestRowCheckIgnoresUnreadJSONMembers(t *testing.T) {
 	checkNoCopy := func(sql string) error {
 		expected := getGeneration(t, c, "event")
 		c.ExecPrimary(t, sql)
-		waitForCopies(t, c)
 		c.CompareTables(t)
-		if actual := getGeneration(t, c, "event"); actual != expected && sendsGeneratedValues(t, c) {
+		if actual := getGeneration(t, c, "event"); actual != expected {
 			return fmt.Errorf("table event was copied: its generation is %d, expected %d", actual, expected)
 		}
 		return nil
@@ -139,9 +149,8 @@ func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
 			"INSERT INTO event VALUES (1, NULL, rpad('Asia/Seoul', 9000))",
 		} {
 			c.ExecPrimary(t, sql)
-			waitForCopies(t, c)
 			c.CompareTables(t)
-			if actual := getGeneration(t, c, "event"); actual != expectedGeneration && sendsGeneratedValues(t, c) {
+			if actual := getGeneration(t, c, "event"); actual != expectedGeneration {
 				t.Fatalf("after %s, the table has the generation %d, expected %d", sql, actual, expectedGeneration)
 			}
 		}

@@ -47,6 +47,8 @@ type Operation struct {
 	Rows      []Row
 	// IsRecurring is a hint that the rows come from small transactions, and may soon be written again.
 	IsRecurring bool
+	// HasSplitUpdates is set if the table has generated columns, and an update of it has become a delete and an insert.
+	HasSplitUpdates bool
 }
 
 // Builder merges the changes of one partition. It refers to the changes' memory until Reset.
@@ -73,6 +75,8 @@ type tableChanges struct {
 	table     *Table // nil if the table's changes are skipped
 	partition tablePartition
 	netRows
+	// hasSplitUpdates is the value of Operation.HasSplitUpdates.
+	hasSplitUpdates bool
 }
 
 // maxRetainedBytes bounds a buffer that is kept for later changes.
@@ -123,7 +127,7 @@ func (b *Builder) findOrAddTable(id change.TableID) *tableChanges {
 		changes = &tableChanges{}
 	}
 	changes.id, changes.table, changes.partition = id, b.catalog[id], b.partition.selectTable(id)
-	b.byID[id], b.tables = changes, append(b.tables, changes)
+	b.byID[id], b.tables, changes.hasSplitUpdates = changes, append(b.tables, changes), false
 	return changes
 }
 
@@ -189,6 +193,7 @@ func (b *Builder) Add(added *change.Change) error {
 	case hasUnchanged(b.newValues):
 		return b.moveRow(changes, newTuple)
 	}
+	changes.hasSplitUpdates = table.Projection != nil
 	return errors.Join(b.deleteRow(changes), b.writeRow(changes, newTuple, false))
 }
 
@@ -299,6 +304,9 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 }
 
 func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
+	if added.Op == change.OpUpdate {
+		changes.hasSplitUpdates = changes.table.Projection != nil
+	}
 	if added.Op != change.OpInsert && changes.partition.containsRow(changes.id, added.Old) {
 		if err := changes.countCopy(added.Old, b.generated.oldTuple, -1); err != nil {
 			return err

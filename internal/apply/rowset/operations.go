@@ -33,12 +33,12 @@ func (b *Builder) emitRows(changes *tableChanges, kind Kind, isSelected func(*ne
 			b.rowStorage = append(b.rowStorage, row.Row)
 		}
 	}
-	b.emitStoredRows(changes.table, kind, start)
+	b.emitStoredRows(changes, kind, start)
 }
 
-func (b *Builder) emitStoredRows(table *Table, kind Kind, start int) {
+func (b *Builder) emitStoredRows(changes *tableChanges, kind Kind, start int) {
 	if len(b.rowStorage) > start {
-		b.operations = append(b.operations, Operation{Table: table, Kind: kind, Rows: b.rowStorage[start:]})
+		b.operations = append(b.operations, Operation{Table: changes.table, Kind: kind, Rows: b.rowStorage[start:], HasSplitUpdates: changes.hasSplitUpdates})
 	}
 }
 
@@ -78,12 +78,12 @@ func (b *Builder) emitKeyless(changes *tableChanges) {
 			b.rowStorage = append(b.rowStorage, Row{Values: row.Key, Count: -row.Count})
 		}
 	}
-	b.emitStoredRows(changes.table, Delete, start)
+	b.emitStoredRows(changes, Delete, start)
 	start = len(b.rowStorage)
 	for _, row := range changes.rows {
 		for range row.Count {
 			b.rowStorage = append(b.rowStorage, Row{Values: row.Key, Generated: row.Generated})
 		}
 	}
-	b.emitStoredRows(changes.table, Insert, start)
+	b.emitStoredRows(changes, Insert, start)
 }

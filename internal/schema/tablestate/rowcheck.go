@@ -25,7 +25,7 @@ type RowCheck struct {
 	// ComparesPostGIS is set if the libraries that PostGIS has loaded must have the primary's versions.
 	ComparesPostGIS bool `json:",omitempty"`
 	// SessionColumns are the generated columns that depend on a library which each session of the primary loads for itself: time zone data,
-	// or one of PostGIS. No other session can confirm their values, so apply rejects a row that lacks them. SessionInputs are their inputs.
+	// or one of PostGIS. Another session can confirm a row that lacks their values only if it has the writer's files. SessionInputs are their inputs.
 	SessionColumns, SessionInputs []string `json:",omitempty"`
 }
 

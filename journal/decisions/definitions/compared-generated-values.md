@@ -55,4 +55,24 @@ The first version accepted that. Apply now hashes such values before and after t
 
 **Cost.** On those sources a busy table with such a column is unreadable, and its reason names the remedies. `'UTC'` needs no zone file, and is exempt.
 
-**Test.** `TestUnsentValueOfATimeZoneCausesACopy` checks which writes copy. It changes no zone file, because the tests share their installation of PostgreSQL.
+## The files' times replace that copy
+
+That cost made an ordinary table, such as one with `(moment AT TIME ZONE 'Europe/Berlin')::date`, unreadable where the previous release had served it.
+Sessions differ only if the files have changed since one of them began. So the third session confirms the row again, and then reads the files' change times.
+
+| Option | Verdict |
+|---|---|
+| Distrust the files until the primary's restart | Each routine update of tzdata, and an installation of PostGIS, would need one. |
+| Confirm in an old and a new session | It needs no privilege, but misses an update that precedes the old session. |
+| Cache the times for a second | A row of that second would be unchecked. |
+| Wait until no older session is left, and the store has passed that position | Chosen. Each operation checks the directories and its constant zones: 0.6 ms for 24 paths, and 2.9 ms for all 634, which a column of zones needs (one run each). |
+
+**Wrong first guess.** The times do not cover an update that leaves the inputs unassigned. The primary then keeps a value of earlier files, while the store and the third session agree on a new one.
+So the store first assigns the old inputs to themselves, and a changed value causes the copy. That writes each updated row twice. It also precedes the delete of a key change.
+An update of a keyless table has no such lookup, and keeps the copy.
+
+**Open.** A role that cannot call `pg_stat_file` keeps the copy too. Without a change since the primary's start, a commit after that start stands for the position.
+That would accept a transaction that was prepared before an update and a restart, and has committed before a lagging replica's first check.
+
+**Tests.** `TestUnsentValueOfATimeZoneCausesNoCopy`, `TestUpdateKeepsTheValueOfEarlierZoneFiles` and `TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate`.
+They change no zone file that a session loads, because the tests share their installation of PostgreSQL.

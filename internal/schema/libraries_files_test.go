@@ -1,0 +1,62 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
+)
+
+// The tests share their installation of PostgreSQL, so a view in place of pg_config names a directory of zones that no session loads.
+func TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, nil)
+	writer := server.Open(t)
+	directory := pgtest.QueryValue[string](t, writer, "SELECT current_setting('data_directory') || '/pg_snapshots'")
+	replaceZone := func(conn *pgx.Conn, name string) {
+		pgtest.Exec(t, conn, fmt.Sprintf("COPY (SELECT) TO '%s/%s'; SELECT pg_sleep_until((pg_stat_file('%[1]s/%[2]s')).change + interval '1 s')", directory, name))
+	}
+	pgtest.Exec(t, writer, fmt.Sprintf(`CREATE SCHEMA slipstream; CREATE TABLE slipstream.progress AS SELECT pg_lsn '0/1' AS position, 1::bigint AS commit_time;
+		CREATE VIEW slipstream.pg_config AS SELECT 'CONFIGURE' AS name, $$'--with-system-tzdata=%s'$$ AS setting;
+		CREATE ROLE unprivileged LOGIN; GRANT ALL ON SCHEMA slipstream TO unprivileged; GRANT ALL ON slipstream.pg_config TO unprivileged`, directory))
+	replaceZone(writer, "Portugal")
+	replaceZone(writer, "Singapore")
+	role := "NONE"
+	comparer := NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) {
+		conn := server.Open(t)
+		_, err := conn.Exec(ctx, "SET search_path = slipstream, pg_catalog; SET application_name = slipstream; SET ROLE "+role)
+		return conn, err
+	})
+	store := server.Open(t)
+	pgtest.Exec(t, store, "SET application_name = slipstream")
+	check := func() error {
+		return comparer.CompareUnsentRows(t.Context(), store, &tablestate.RowCheck{DigestSQL: "timezone('Portugal', moment)"}, nil)
+	}
+	checkResult := func(description string, expected error) {
+		t.Helper()
+		if err := check(); !errors.Is(err, expected) {
+			t.Fatalf("%s: the result is %v, expected %v", description, err, expected)
+		}
+	}
+	checkResult("beside an older writer", errUpdatedLibrary)
+	pgtest.Exec(t, store, "SELECT pg_terminate_backend($1, 60000)", writer.PgConn().PID())
+	checkResult("before the end of that writer is applied", errEarlierRows)
+	pgtest.Exec(t, store, "UPDATE slipstream.progress SET position = pg_current_wal_insert_lsn()")
+	checkResult("afterwards", nil)
+	replaceZone(store, "Singapore")
+	checkResult("after the update of another zone", nil)
+	replaceZone(store, "Portugal")
+	checkResult("in a session that precedes the update", errUpdatedLibrary)
+
+	role = "unprivileged"
+	_ = comparer.primary.Close(t.Context())
+	if err := check(); !pgclient.IsDefinitionFailure(err) {
+		t.Errorf("without privileges the result is %v, expected a failure of the table", err)
+	}
+}
