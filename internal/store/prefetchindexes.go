@@ -17,10 +17,10 @@ import (
 // indexListLifetime is the time after which the indexes are listed again. Background builds do not change a table's definition.
 const indexListLifetime = 10 * time.Second
 
-// listProbedIndexesSQL returns the column names of the B-trees of table $1 that equalities select, with built-in operators
+// listProbedIndexesSQL returns the OIDs and column names of the B-trees of table $1 that equalities select, with built-in operators
 // and casts only, so that no user's function runs. It also returns the types to which the operands are cast.
 const listProbedIndexesSQL = `
-SELECT array_agg(attname::text ORDER BY n), array_agg(format_type(opcintype, -1) ORDER BY n)
+SELECT indexrelid, array_agg(attname::text ORDER BY n), array_agg(format_type(opcintype, -1) ORDER BY n)
 FROM pg_index, generate_series(0, indnkeyatts - 1) n,
 	LATERAL (SELECT * FROM pg_opclass WHERE oid = indclass[n] AND oid < 16384 AND opcdefault AND opcmethod = 403 OFFSET 0) class,
 	LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[n] AND attcollation = indcollation[n]
@@ -28,7 +28,10 @@ FROM pg_index, generate_series(0, indnkeyatts - 1) n,
 WHERE indrelid = $1 AND indisvalid AND indpred IS NULL GROUP BY indexrelid, indnkeyatts HAVING count(*) = indnkeyatts ORDER BY indexrelid`
 
 // probedIndex is a row of listProbedIndexesSQL.
-type probedIndex struct{ ColumnNames, TypeNames []string }
+type probedIndex struct {
+	OID                    uint32
+	ColumnNames, TypeNames []string
+}
 
 // indexProbes are the indexes other than the key's into which a write inserts.
 type indexProbes struct {
@@ -64,7 +67,7 @@ func (d *tableDefinition) listProbedIndexes(conn *pgx.Conn) error {
 	})
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !slices.EqualFunc(indexes, d.probes.indexes, func(a, b probedIndex) bool { return slices.Equal(a.ColumnNames, b.ColumnNames) }) {
+	if !slices.EqualFunc(indexes, d.probes.indexes, func(a, b probedIndex) bool { return a.OID == b.OID }) {
 		d.probes.indexes = indexes
 		maps.DeleteFunc(d.statements, func(key statementKey, _ *rowStatement) bool { return key.lookup == prefetchByKey })
 	}
@@ -87,7 +90,8 @@ func (d *tableDefinition) buildPrefetch(built *rowStatement, key statementKey) {
 		if key.kind == rowset.Delete {
 			break
 		}
-		var conditions []string
+		// An index can be dropped before the next listing. Each search would then read the whole table.
+		conditions := []string{fmt.Sprintf("(SELECT indisvalid FROM pg_index WHERE indexrelid = '%d')", probed.OID)}
 		for position, name := range probed.ColumnNames {
 			index := d.findColumn(name)
 			indexed, typeName := d.columns[index], probed.TypeNames[position]

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"slipstream/internal/apply/commit"
@@ -69,4 +70,25 @@ func TestEarlyInsertsArePrefetched(t *testing.T) {
 	})
 	pgtest.Exec(t, blocker, "ROLLBACK")
 	f.require(<-result)
+}
+
+// Without its index, each search would read the whole table.
+func TestPrefetchSkipsAnIndexThatWasDroppedAfterTheListing(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, "CREATE TABLE account (id text PRIMARY KEY, value text); INSERT INTO account VALUES ('1', 'old'); CREATE INDEX plain ON account (value)")
+	reader := f.writeParts(ctx, 1)[0]
+	definition := f.defineAccountTable(reader)
+	f.require(definition.listProbedIndexes(reader.conn))
+	pgtest.Exec(t, f.conn, "DROP INDEX plain")
+	key := change.Tuple{}.AppendData([]byte("2"))
+	job := prefetchJob{operations: []rowset.Operation{{Table: definition.newTable(1), Kind: rowset.Insert, Rows: []rowset.Row{{Key: key, Values: slices.Clone(key).AppendData([]byte("new"))}}}}}
+	countScans := func() int {
+		return pgtest.QueryValue[int](t, reader.conn, "SELECT pg_stat_get_xact_numscans('public.account'::regclass)")
+	}
+	earlierCount := countScans()
+	job.addLookup(reader, maxPrefetchRows)
+	f.require(reader.pipeline.runStatements())
+	if scanCount := countScans() - earlierCount; scanCount != 0 {
+		t.Errorf("the prefetch has made %d sequential scans, expected none", scanCount)
+	}
 }
