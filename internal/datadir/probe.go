@@ -3,6 +3,9 @@ package datadir
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"time"
 
@@ -31,4 +34,16 @@ func ProbeWrites(directory string, maxBytes int64, timeLimit time.Duration) (wri
 		err = errors.Join(err, file.Sync())
 	}
 	return writtenBytes, err
+}
+
+// GetDeviceName returns a name that is the same for all directories of a file system.
+func GetDeviceName(directory string) string {
+	var status unix.Stat_t
+	_ = unix.Stat(directory, &status) // The directories that it cannot read share device 0.
+	return fmt.Sprint("device-", status.Dev)
+}
+
+// LockName fails while a process of the same network namespace holds name. The lock is an abstract socket, so it needs no shared directory and ends with its process.
+func LockName(name string) (io.Closer, error) {
+	return net.ListenPacket("unixgram", "@slipstream-"+name)
 }

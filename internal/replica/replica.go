@@ -107,6 +107,7 @@ type node struct {
 	retainer       *relay.Retainer
 	relaySource    relaySource
 	historyTracker historyTracker
+	slowDisk       slowDiskClaim
 	// ambiguousKeys is shared by all Stores.
 	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
@@ -171,6 +172,8 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.Close()
 	defer directory.KeepFormat()()
 	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, retainer: relay.NewRetainer()}
+	n.slowDisk.name = datadir.GetDeviceName(n.directory)
+	defer n.slowDisk.release()
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"slipstream/internal/datadir"
@@ -69,7 +71,7 @@ func (n *node) sizeStore() {
 		return
 	}
 	resources := storeResources{
-		memoryBytes: postgres.GetMemoryBytes(), isDiskSlow: n.isDiskSlow, overriddenNames: map[string]bool{},
+		memoryBytes: postgres.GetMemoryBytes(), isDiskSlow: n.claimSlowDisk, overriddenNames: map[string]bool{},
 		measureStore: func() int64 { return datadir.MeasureSize(filepath.Join(n.server.DataDirectory(), "base")) },
 	}
 	for name := range n.config.StoreSettings {
@@ -78,12 +80,47 @@ func (n *node) sizeStore() {
 	n.server.SetSizeSettings(resources.deriveSettings())
 }
 
-// isDiskSlow measures the disk once for each data directory.
+// slowDiskClaim lets one replica of a disk measure it, and take the buffers of a slow one. Replicas that share a disk
+// slow down each other's measurements, and each would take a sixteenth of the same memory.
+type slowDiskClaim struct {
+	// name is the same for all replicas of a disk.
+	name string
+	// once keeps a measurement out of the restart after a crash or a hang.
+	once sync.Once
+	// lock is set while the store has those buffers.
+	lock io.Closer
+}
+
+func (c *slowDiskClaim) release() {
+	if c.lock != nil {
+		_ = c.lock.Close() // It has nothing to flush.
+		c.lock = nil
+	}
+}
+
+// claimSlowDisk reports whether the disk is slow, and no other replica has claimed it.
+func (n *node) claimSlowDisk() bool {
+	claim := &n.slowDisk
+	claim.once.Do(func() {
+		hint := datadir.ReadHint[diskHint](n.getDiskHintPath())
+		if hint.IsSlow != nil && !*hint.IsSlow {
+			return
+		}
+		var err error
+		if claim.lock, err = datadir.LockName(claim.name); err != nil {
+			n.logger.Info("another replica uses this disk, so the store keeps the WAL buffers of a fast one", "error", err)
+		} else if hint.IsSlow == nil && !n.isDiskSlow() {
+			claim.release()
+		}
+	})
+	return claim.lock != nil
+}
+
+func (n *node) getDiskHintPath() string { return filepath.Join(n.directory, "disk.json") }
+
+// isDiskSlow measures the disk, and saves the result.
 func (n *node) isDiskSlow() bool {
-	path := filepath.Join(n.directory, "disk.json")
-	if hint := datadir.ReadHint[diskHint](path); hint.IsSlow != nil {
-		return *hint.IsSlow
-	} else if datadir.MeasureFreeSpace(n.serverConfig.Directory) < 4*probeBytes {
+	if datadir.MeasureFreeSpace(n.serverConfig.Directory) < 4*probeBytes {
 		return false
 	}
 	writtenBytes, err := datadir.ProbeWrites(n.serverConfig.Directory, probeBytes, probeTime)
@@ -92,6 +129,6 @@ func (n *node) isDiskSlow() bool {
 		return false
 	}
 	n.logger.Info("measured the speed of the disk", "written_bytes", writtenBytes, "time_limit", probeTime)
-	datadir.WriteHint(path, diskHint{new(writtenBytes < probeBytes)})
+	datadir.WriteHint(n.getDiskHintPath(), diskHint{new(writtenBytes < probeBytes)})
 	return writtenBytes < probeBytes
 }

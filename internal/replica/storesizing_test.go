@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"slipstream/internal/postgres"
@@ -36,16 +36,45 @@ func TestLargeStoresAndSlowDisksGetMoreMemory(t *testing.T) {
 	}
 }
 
+func newNodeOnDisk(t *testing.T, deviceName, hint string) *node {
+	n := &node{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), slowDisk: slowDiskClaim{name: deviceName}}
+	t.Cleanup(n.slowDisk.release)
+	if err := os.WriteFile(n.getDiskHintPath(), []byte(hint), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+func TestOneReplicaOfASlowDiskGetsItsBuffers(t *testing.T) {
+	t.Parallel()
+	deviceName := rand.Text()
+	if newNodeOnDisk(t, deviceName, `{"is_slow": false}`).claimSlowDisk() {
+		t.Error("a replica that has measured a fast disk has claimed it")
+	}
+	if first := newNodeOnDisk(t, deviceName, `{"is_slow": true}`); !first.claimSlowDisk() || !first.claimSlowDisk() {
+		t.Error("the first replica of a slow disk has no claim at one of two starts of its store")
+	}
+	for _, hint := range []string{`{"is_slow": true}`, "{}"} {
+		n := newNodeOnDisk(t, deviceName, hint)
+		n.serverConfig.Directory = n.directory
+		isClaimed := n.claimSlowDisk()
+		if content, _ := os.ReadFile(n.getDiskHintPath()); isClaimed || string(content) != hint {
+			t.Errorf("a further replica with the hint %s has the claim %t and the hint %s, expected neither a claim nor a measurement", hint, isClaimed, content)
+		}
+	}
+	if !newNodeOnDisk(t, rand.Text(), `{"is_slow": true}`).claimSlowDisk() {
+		t.Error("the replica of another slow disk has no claim")
+	}
+}
+
 func TestStoreStartsWithTheBuffersOfItsSavedDiskSpeed(t *testing.T) {
 	t.Parallel()
 	if postgres.GetMemoryBytes() < 2<<30 {
 		t.Skip("the machine has no memory for larger buffers")
 	}
 	server := pgtest.Start(t, map[string]string{"wal_buffers": "1MB"})
-	n := &node{directory: t.TempDir(), server: server.Server, logger: slog.New(slog.DiscardHandler)}
-	if err := os.WriteFile(filepath.Join(n.directory, "disk.json"), []byte(`{"is_slow": true}`), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	n := newNodeOnDisk(t, rand.Text(), `{"is_slow": true}`)
+	n.server = server.Server
 	server.Stop()
 	if err := n.startServer(t.Context(), n.server); err != nil {
 		t.Fatal(err)
