@@ -235,6 +235,19 @@ func (c *comparison) visitRows(ctx context.Context, visit visitFunc) error {
 	}
 	var mutex sync.Mutex
 	found := map[uint64][]byte{}
+	keepIfChanged := func(row *row) {
+		if isChanged[row.keyHash] {
+			mutex.Lock()
+			defer mutex.Unlock()
+			found[row.keyHash] = slices.Clone(row.columnHashes)
+		}
+	}
+	originRanges, err := c.listOriginRanges(ctx)
+	if err != nil {
+		return err
+	} else if err := c.scanSide(ctx, primarySide, originRanges, keepIfChanged); err != nil {
+		return err
+	}
 	// The log has no generated values, so those of the rows that it changes are not compared.
 	visitScanned := func(side side, row *row) {
 		if !isChanged[row.keyHash] {
@@ -245,15 +258,11 @@ func (c *comparison) visitRows(ctx context.Context, visit visitFunc) error {
 	// An error on one side does not cancel the other: that would close readers that later tables need.
 	var group errgroup.Group
 	group.Go(func() error {
-		return c.scanSide(ctx, replicaSide, func(row *row) { visitScanned(replicaSide, row) })
+		return c.scanSide(ctx, replicaSide, c.ranges[replicaSide], func(row *row) { visitScanned(replicaSide, row) })
 	})
 	group.Go(func() error {
-		return c.scanSide(ctx, primarySide, func(row *row) {
-			if isChanged[row.keyHash] {
-				mutex.Lock()
-				found[row.keyHash] = slices.Clone(row.columnHashes)
-				mutex.Unlock()
-			}
+		return c.scanSide(ctx, primarySide, c.ranges[primarySide], func(row *row) {
+			keepIfChanged(row)
 			visitScanned(primarySide, row)
 		})
 	})
@@ -293,8 +302,8 @@ func (c *comparison) listChangedKeys() (map[uint64]bool, error) {
 }
 
 // replayChanges visits the primary's rows that the changes remove and add. rows holds the column
-// hashes of the rows that they find, by key hash. An entry is never deleted, because a keyless
-// table can have several copies of a row.
+// hashes of the rows that they find, by key hash: all within c.part, and those of listOriginRanges. A delete
+// keeps its entry, because a keyless table can have several copies of a row.
 func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) error {
 	hasher := c.newHasher()
 	for _, rowChange := range c.changes {
@@ -304,9 +313,9 @@ func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) erro
 			if err != nil {
 				return err
 			}
-			if c.part.containsRow(removed.values) {
-				var exists bool
-				if previousHashes, exists = rows[removed.keyHash]; !exists {
+			var exists bool
+			if previousHashes, exists = rows[removed.keyHash]; c.part.containsRow(removed.values) {
+				if !exists {
 					return fmt.Errorf("the log changes a row of table %s that the primary's snapshot lacks", c.tables[replicaSide].QualifiedName())
 				}
 				copy(removed.columnHashes, previousHashes)
@@ -319,19 +328,23 @@ func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) erro
 			if err != nil {
 				return err
 			}
-			if !c.part.containsRow(added.values) {
+			isCompared := c.part.containsRow(added.values)
+			if previousHashes == nil && slices.ContainsFunc(added.values, change.Value.IsUnchanged) {
+				if isCompared {
+					return fmt.Errorf("the log moves a row of table %s that the primary's snapshot lacks", c.tables[replicaSide].QualifiedName())
+				}
+				delete(rows, added.keyHash)
 				continue
-			} else if previousHashes == nil && slices.ContainsFunc(added.values, change.Value.IsUnchanged) {
-				return fmt.Errorf("%w: one moves a row with an out-of-line value into the keys that are being compared", errWindowUnusable)
 			}
-			rows[added.keyHash] = slices.Clone(added.columnHashes)
-			visit(primarySide, added, 1)
+			if rows[added.keyHash] = slices.Clone(added.columnHashes); isCompared {
+				visit(primarySide, added, 1)
+			}
 		}
 	}
 	return nil
 }
 
-func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) error {
+func (c *comparison) scanSide(ctx context.Context, side side, ranges []scan.BlockRange, visit func(*row)) error {
 	table := c.tables[side]
 	expressions := make([]string, len(table.Columns))
 	for index := range expressions {
@@ -348,8 +361,8 @@ func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) 
 	for _, reader := range c.readers[side] {
 		group.Go(func() error {
 			hasher := c.newHasher()
-			for index := nextIndex.Add(1) - 1; index < int64(len(c.ranges[side])); index = nextIndex.Add(1) - 1 {
-				if err := reader.CopyRange(ctx, table, c.ranges[side][index], strings.Join(expressions, ", "), true, &copyParser{hasher: hasher, visit: visit}); err != nil {
+			for index := nextIndex.Add(1) - 1; index < int64(len(ranges)); index = nextIndex.Add(1) - 1 {
+				if err := reader.CopyRange(ctx, table, ranges[index], strings.Join(expressions, ", "), true, &copyParser{hasher: hasher, visit: visit}); err != nil {
 					return err
 				}
 			}

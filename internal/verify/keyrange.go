@@ -24,6 +24,8 @@ const (
 	maxWholeRangeCount = 256
 	// rangesPerPart are compared together.
 	rangesPerPart = 16
+	// originsPerRange keys are looked up in one query.
+	originsPerRange = 256
 )
 
 // orderedTypes have the same order on every server, which is that of their binary format: unsigned for uuid, and otherwise signed.
@@ -144,7 +146,7 @@ func (c *comparison) choosePart(ctx context.Context, order keyOrder, lower keyBo
 			next := keyRange{order: order, lower: part.upper}
 			var err error
 			if next.upper, err = order.readBound(ctx, conn, fmt.Sprintf("SELECT %[1]s FROM ONLY %[2]s WHERE %[3]s ORDER BY %[1]s OFFSET %[4]d LIMIT 1",
-				order.formatColumns(), table.QualifiedName(), next.formatCondition(), rowCount-1)); err != nil {
+				order.formatColumns(), table.QualifiedName(), next.formatCondition(), rowCount-1), nil); err != nil {
 				return err
 			}
 			part.upper, ranges = next.upper, append(ranges, scan.BlockRange{Condition: next.formatCondition()})
@@ -157,10 +159,56 @@ func (c *comparison) choosePart(ctx context.Context, order keyOrder, lower keyBo
 	return part, ranges, err
 }
 
-// readBound returns the row of query, which selects the columns of o, if there is one.
-func (o keyOrder) readBound(ctx context.Context, conn *pgx.Conn, query string) (bound keyBound, _ error) {
+// listOriginRanges returns ranges with the rows outside c.part that the changes move, if they move one into it.
+// The log lacks the out-of-line values that such a row keeps.
+func (c *comparison) listOriginRanges(ctx context.Context) (ranges []scan.BlockRange, _ error) {
+	order, isNeeded := c.part.order, false
+	origins := map[string][][]byte{}
+	for _, rowChange := range c.changes {
+		if len(order) == 0 || rowChange.Op != change.OpUpdate || len(rowChange.Old) == 0 {
+			continue
+		}
+		oldValues, oldErr := rowChange.Old.Split(nil)
+		newValues, newErr := rowChange.New.Split(nil)
+		if err := cmp.Or(oldErr, newErr); err != nil {
+			return nil, err
+		}
+		var origin keyBound
+		for _, column := range order {
+			origin.values = append(origin.values, oldValues[column.index].Data())
+		}
+		if !c.part.containsRow(oldValues) && order.compareRow(newValues, origin) != 0 && slices.ContainsFunc(newValues, change.Value.IsUnchanged) {
+			origins[string(slices.Concat(origin.values...))], isNeeded = origin.values, isNeeded || c.part.containsRow(newValues)
+		}
+	}
+	if !isNeeded {
+		return nil, nil
+	}
+	parameters := make([]string, len(order))
+	for index, column := range order {
+		parameters[index] = fmt.Sprintf("$%d::pg_catalog.%s", index+1, orderedTypes[column.typeOID])
+	}
+	var keys []string
+	err := c.snapshots[replicaSide].QueryCatalog(ctx, func(conn *pgx.Conn) error {
+		for _, values := range origins {
+			origin, err := order.readBound(ctx, conn, "SELECT "+strings.Join(parameters, ", "), values)
+			if err != nil {
+				return err
+			}
+			keys = append(keys, "("+origin.literals+")")
+		}
+		return nil
+	})
+	for chunk := range slices.Chunk(keys, originsPerRange) {
+		ranges = append(ranges, scan.BlockRange{Condition: fmt.Sprintf("(%s) IN (%s)", order.formatColumns(), strings.Join(chunk, ", "))})
+	}
+	return ranges, err
+}
+
+// readBound returns the row of query, which selects the columns of o, if there is one. arguments are in binary format.
+func (o keyOrder) readBound(ctx context.Context, conn *pgx.Conn, query string, arguments [][]byte) (bound keyBound, _ error) {
 	formats := slices.Concat(slices.Repeat([]int16{pgtype.BinaryFormatCode}, len(o)), slices.Repeat([]int16{pgtype.TextFormatCode}, len(o)))
-	result := conn.PgConn().ExecParams(ctx, "SELECT *, * FROM ("+query+") bound", nil, nil, nil, formats).Read()
+	result := conn.PgConn().ExecParams(ctx, "SELECT *, * FROM ("+query+") bound", arguments, nil, formats[:len(arguments)], formats).Read()
 	if result.Err != nil || len(result.Rows) == 0 {
 		return bound, result.Err
 	}

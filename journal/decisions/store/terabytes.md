@@ -48,6 +48,9 @@ It held one snapshot of the primary for the whole database: 9 h for 25 billion r
 
 The changes between the two snapshots are assigned to a range in Go, so the key has to begin with a type whose order is that of its bytes. Text could also have another order on each side. Such tables, and keyless ones, still hold one snapshot.
 
+An update that moves a row into the range lacks its unchanged out-of-line values. At first that cost the attempt, so a table with such updates stayed unverified, and 60 damaged rows went unreported. Now the primary's side also reads those rows under their old keys.
+A row that moves between two snapshots can be compared twice or not at all. The replica has then rewritten all but its out-of-line values.
+
 20.2 million rows (2.9 GB) under 500 updates a second, with `--copy-snapshot-age 5s`, took 27 s. The oldest snapshot was 5.8 s old, and the replica's process peaked at 96 MB. Memory is that of one part of 256 MiB, whatever the table's size.
 
 ## Vacuum
