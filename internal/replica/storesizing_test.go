@@ -51,8 +51,11 @@ func TestOneReplicaOfASlowDiskGetsItsBuffers(t *testing.T) {
 	if newNodeOnDisk(t, deviceName, `{"is_slow": false}`).claimSlowDisk() {
 		t.Error("a replica that has measured a fast disk has claimed it")
 	}
-	if first := newNodeOnDisk(t, deviceName, `{"is_slow": true}`); !first.claimSlowDisk() || !first.claimSlowDisk() {
-		t.Error("the first replica of a slow disk has no claim at one of two starts of its store")
+	first := newNodeOnDisk(t, deviceName, `{"is_slow": true}`)
+	for start := range 2 {
+		if !first.claimSlowDisk() {
+			t.Errorf("the first replica of a slow disk has no claim at start %d of its store", start)
+		}
 	}
 	for _, hint := range []string{`{"is_slow": true}`, "{}"} {
 		n := newNodeOnDisk(t, deviceName, hint)

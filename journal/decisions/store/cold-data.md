@@ -70,6 +70,8 @@ The prefetch now also searches each plain B-tree for the new values, of an updat
 The highest rates used 10,600, 9,100 and 12,000 reads a second: 57% to 75% of the limit. The library costs CPU time, and 16 sessions cannot exceed 16,000 such reads. It does not delay a standby's own read-ahead, and the standby read only 20 to 4,400 pages a second: it ran just after a checkpoint of the primary, so most pages arrived as images.
 An unindexed update reads 1.9 pages, because the key's index competes with the table for the cache. So the store cannot have three times a standby's rate where the disk limits both.
 
+The list of indexes is up to 10 s old. Without a dropped index each search read the whole table, and the statement's timeout would have prevented the next listing. So each search first checks that its index exists.
+
 | Not built | Reason |
 |---|---|
 | Prefetching the commits that are still queued | A slow batch makes the next one larger, so the sessions already have work. It would save only each batch's first 5 ms. |

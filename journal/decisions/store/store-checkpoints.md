@@ -149,6 +149,7 @@ The indexed load above still made a slow disk refuse reads. These are single run
 | **The pause and 1 GB** | **0.4** |
 
 So the earlier verdict on larger buffers came from the missing pause. They add 0.45 s to each start and more page faults to each backend, so only a slow disk gets them. They cannot change while the store runs, so the replica measures the disk once, before its first start.
+Replicas that start together on one disk slow down each other's measurements, and twelve would take three quarters of a machine with 16 GB. Measuring in turn would delay the last start by 24 s, and still give each its buffers on a slow disk. So only the holder of a lock that is named after the device measures it and gets them.
 
 | 15,000 a second at 125 MiB/s | Highest lag at a scheduled checkpoint, s | Redo; fresh again after a kill under load at an estimate of 16.5 s |
 |---|---|---|
