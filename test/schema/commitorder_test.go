@@ -157,6 +157,25 @@ func TestRowsFollowTheAuditBesideATruncateLoop(t *testing.T) {
 	}
 }
 
+// pgoutput shows neither a subtransaction's ID nor VACUUM FULL, so no logged commit is the writer that a probe reports.
+func TestReplicaPublishesBesideALoopOfUnloggedFileWriters(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: "CREATE TABLE staging (id int PRIMARY KEY)"})
+	// Each probe then has a writer, however the machine schedules the loop.
+	const probeSQL = "    RETURN concat_ws(' ', slipstream.probe_relation_rows()"
+	before, after, isFound := strings.Cut(setup.SetupSQL(), probeSQL)
+	if !isFound {
+		t.Fatalf("the script of set-up lacks %q", probeSQL)
+	}
+	c.ExecPrimary(t, before+"PERFORM pg_sleep(0.1);"+probeSQL+after)
+	defer repeatOnPrimary(t, c, 20*time.Millisecond, func(iteration int) string {
+		return fmt.Sprintf("BEGIN; SAVEPOINT batch; TRUNCATE staging; INSERT INTO staging VALUES (%d); COMMIT", iteration)
+	})()
+	for range 3 {
+		c.WaitUntilCaughtUp(t)
+	}
+}
+
 func TestSchemaChangeWithoutRowsFollowsTheAudit(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture + `INSERT INTO salary VALUES (1);

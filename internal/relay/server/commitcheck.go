@@ -79,7 +79,7 @@ func (c *commitChecker) forgetSnapshot() {
 		return
 	}
 	c.pauser.reset()
-	c.hasSnapshot, c.catalogVersion, c.retryTime = false, "", time.Time{}
+	c.hasSnapshot, c.catalogVersion, c.retryTime, c.files.check = false, "", time.Time{}, nil
 	if c.hasRoleChange {
 		c.roles.Hash = ""
 	}
@@ -108,7 +108,7 @@ func (c *commitChecker) isCovered(xid uint32) bool {
 
 // IsCheckedPayload implements source.CommitChecker. A relay's own captures are exempt, so that replicas can publish them.
 func (c *commitChecker) IsCheckedPayload(payload []byte) bool {
-	return description.IsFromCommand(payload)
+	return description.IsFromCommand(payload) || description.IsFileCheck(payload)
 }
 
 // IsRoleCapture implements source.CommitChecker.
@@ -140,9 +140,11 @@ func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, er
 		c.saveHash()
 	}
 	if !c.needsMark {
-		return c.files.checkCommit(xid), nil
+		payload := c.files.checkCommit(xid)
+		c.writeFileCheck(ctx)
+		return payload, nil
 	}
-	c.needsMark = false
+	c.needsMark, c.files.check = false, nil
 	writes := description.UncapturedWrites{}
 	if c.hasRoleChange {
 		writes[description.CatalogWrite{Catalog: description.SharedCatalogs}] = xid
@@ -154,6 +156,21 @@ func (c *commitChecker) CheckCommit(ctx context.Context, xid uint32) ([]byte, er
 		c.pauser.observeMark(ctx, xid)
 	}
 	return c.markCommit(xid, writes), nil
+}
+
+// writeFileCheck writes one if it is due. After a failure the mark lasts until another succeeds, or until the writers pause.
+func (c *commitChecker) writeFileCheck(ctx context.Context) {
+	if !c.files.isCheckDue() {
+		return
+	}
+	startTime := time.Now()
+	if err := c.poller.secretsSession.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		c.files.check, err = capture.WriteFileCheck(ctx, conn)
+		return err
+	}); err != nil {
+		c.poller.config.Logger.Debug("cannot end the mark of new files", "error", err)
+	}
+	c.files.checkDueTime = time.Now().Add(max(checkCostFactor*time.Since(startTime), minCheckInterval))
 }
 
 // markCommit requests the captures that end the mark, and returns its payload.

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/testsupport"
 )
@@ -114,6 +115,53 @@ func TestCommitsBeforeTheLastWriterOfANewFileAreMarked(t *testing.T) {
 		if actual := strings.Join(results, " "); actual != testCase.expected {
 			t.Errorf("the commits of %q got %q, expected %q", testCase.transactions, actual, testCase.expected)
 		}
+	}
+}
+
+func TestFileCheckEndsAMarkOnlyIfItsCatalogIsKnown(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
+	conn, writer := server.Open(t), server.Open(t)
+	pgtest.Exec(t, conn, "CREATE TABLE note (id serial PRIMARY KEY)")
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
+	_, err := capture.ProbeCatalogs(t.Context(), conn)
+	testsupport.RequireNoError(t, err)
+	writeCheck := func() *capture.FileCheck {
+		check, err := capture.WriteFileCheck(t.Context(), conn)
+		testsupport.RequireNoError(t, err)
+		return check
+	}
+
+	pgtest.Exec(t, writer, "UPDATE pg_class SET relrowsecurity = true WHERE relname = 'note'")
+	if writeCheck() != nil {
+		t.Error("a check has succeeded with another content of pg_class")
+	}
+	pgtest.Exec(t, writer, "UPDATE pg_class SET relrowsecurity = false WHERE relname = 'note'; TRUNCATE note")
+	pgtest.Exec(t, writer, "BEGIN")
+	invisibleXID := pgtest.QueryValue[uint32](t, writer, "SELECT pg_current_xact_id()::xid")
+	check := writeCheck()
+	if check == nil {
+		t.Fatal("a check has failed with the probed content of pg_class")
+	}
+	pgtest.Exec(t, writer, "COMMIT")
+	for _, followsInvisibleCommit := range []bool{false, true} {
+		files := fileWriters{probes: []probedWriters{{xids: []uint32{1}}}, isMarked: true, isMarkCurrent: true, check: check}
+		if followsInvisibleCommit && files.needsCheck(invisibleXID) {
+			files.checkCommit(invisibleXID)
+		}
+		if hasEnded := files.needsCheck(check.XID) && files.checkCommit(check.XID) != nil; hasEnded == followsInvisibleCommit {
+			t.Errorf("hasEnded is %t with followsInvisibleCommit %t", hasEnded, followsInvisibleCommit)
+		}
+	}
+
+	// This deferred trigger writes the row between the two reads.
+	pgtest.Exec(t, writer, `SET session_replication_role = replica;
+		CREATE FUNCTION write_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE pg_class SET relname = relname WHERE relname = 'note'; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER write_row AFTER INSERT ON slipstream.schema_change INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION write_row();
+		ALTER TABLE slipstream.schema_change ENABLE ALWAYS TRIGGER write_row`)
+	_, err = capture.ProbeCatalogs(t.Context(), conn)
+	if testsupport.RequireNoError(t, err); writeCheck() != nil {
+		t.Error("a check has succeeded although the row of note was written during its commit")
 	}
 }
 

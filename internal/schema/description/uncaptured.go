@@ -112,6 +112,11 @@ func EncodeFileMarkEnd() []byte {
 	return EncodeEvents(EncodeEvent(ClassCaptured, 0, Fields{"scope": fmt.Appendf(nil, "%q", capture.ScopeFiles), "isComplete": []byte("true")}))
 }
 
+// IsFileCheck reports whether a payload from the primary's WAL is that of capture.WriteFileCheck.
+func IsFileCheck(payload []byte) bool {
+	return CanResumeSnapshots(payload) && hasEntry(payload, "scope", capture.ScopeFiles)
+}
+
 // IsFromCommand reports whether a payload describes catalog rows that its transaction has written, unlike a relay's captures and audits.
 func IsFromCommand(payload []byte) bool {
 	return !DescribesRoles(payload) &&

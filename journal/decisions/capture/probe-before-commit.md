@@ -75,8 +75,20 @@ A `pg_class` write that is undone, while the same table also gets a new file bet
 | Publish only the last commit that a probe covers | The relay learns which one that is only from the next commit, and a snapshot is not always a prefix of the commit order. |
 | **Mark the commits before the row's last writer, and end the mark at that writer's commit** | Chosen (`filewriters.go`). The probe has seen the version that this commit leaves, so it needs no audit. A `TRUNCATE` that is the first commit of its probe gets no mark. |
 
-pgoutput shows neither `VACUUM FULL` nor the ID of a subtransaction. Their mark ends two probes later or at a heartbeat, so an uninterrupted series of them makes replicas stale.
+pgoutput shows neither `VACUUM FULL` nor the ID of a subtransaction. Their mark ends two probes later, at a heartbeat, or at a file check.
 The probe now reads the versions and the content of `pg_class` on one snapshot: otherwise it could attribute an unchanged content to the writer that had changed it.
+
+### The file check
+
+At first only a pause of two probes ended such a mark. A staging job (`SAVEPOINT`, `TRUNCATE`, 500 rows) at 27 transactions a second then made a replica refuse all 29 reads of another table; at 10 a second it refused none.
+
+| Option | Verdict |
+|---|---|
+| End the mark at a commit that truncates the table | Wrong: it need not be the last writer, and no SQL function maps a subtransaction to its transaction. |
+| Hold `ACCESS SHARE` on the table for two probes | It slows the job, and fails one that has a short `lock_timeout`. |
+| **Commit between two reads of `pg_class`** | Chosen (`filecheck.go`), once a mark is 200 ms old. It takes no lock. It counts if both reads have the probed content and equal row versions, and the second sees every commit that precedes it in the log. |
+
+With it, the job at 23 and 70 transactions a second and `VACUUM FULL` at 58 caused no refusal in 125 reads. `TRUNCATE` alone at 79 a second caused 3 in 44 (one run of 6 s each, on three shared CPUs).
 
 ## Wrong guesses
 

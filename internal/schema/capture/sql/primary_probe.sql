@@ -37,6 +37,16 @@ END $$;
 
 DROP FUNCTION IF EXISTS slipstream.probe_class_versions();
 
+-- The probed rows of pg_class. Only those with has_version count as changed by a write that keeps their content.
+CREATE OR REPLACE FUNCTION slipstream.list_class_rows()
+RETURNS TABLE (oid oid, file oid, row_id tid, writer xid, has_version boolean, row_hash bigint) LANGUAGE sql STABLE AS $$
+    SELECT oid, relfilenode, ctid, xmin, relkind NOT IN ('i', 'I', 't') AND xmin <> '1',
+        hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
+            relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
+            CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0)
+    FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't'
+$$;
+
 -- Compares pg_class with this session's previous call, on one snapshot. has_new_version is set if a row has a new version but no new file:
 -- the write can have undone another. The setting slipstream.file_writers gets the last writers of the published tables with a new file.
 CREATE OR REPLACE FUNCTION slipstream.probe_class_rows(OUT content_hash numeric, OUT has_new_version boolean) LANGUAGE plpgsql AS $$
@@ -49,13 +59,9 @@ DECLARE
     versions bigint[];
     writers xid[];
 BEGIN
-    SELECT sum(hash_record_extended(ROW(oid, relname, relnamespace, relowner, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
-            relreplident, relispartition, relacl::text COLLATE "C", reloptions::text COLLATE "C", relpartbound::text COLLATE "C",
-            CASE relkind WHEN 'm' THEN (ctid, xmin)::text COLLATE "C" END), 0)),
-        array_agg(oid) FILTER (WHERE has_version), array_agg(relfilenode) FILTER (WHERE has_version),
-        array_agg(hashtidextended(ctid, age(xmin) - base_age)) FILTER (WHERE has_version), array_agg(xmin) FILTER (WHERE has_version)
-    INTO content_hash, oids, files, versions, writers
-    FROM pg_class, LATERAL (SELECT relkind NOT IN ('i', 'I', 't') AND xmin <> '1') v(has_version) WHERE relnamespace <> 99 AND relpersistence <> 't';
+    SELECT sum(row_hash), array_agg(oid) FILTER (WHERE has_version), array_agg(file) FILTER (WHERE has_version),
+        array_agg(hashtidextended(row_id, age(writer) - base_age)) FILTER (WHERE has_version), array_agg(writer) FILTER (WHERE has_version)
+    INTO content_hash, oids, files, versions, writers FROM slipstream.list_class_rows();
     WITH written AS (
         SELECT * FROM unnest(oids, files, versions, writers) r(oid, file, version, writer)
         WHERE previous_versions IS NOT NULL AND version IN (SELECT unnest(versions) EXCEPT SELECT unnest(previous_versions)) IS TRUE)
@@ -119,4 +125,21 @@ BEGIN
         UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum
         UNION ALL SELECT ctid, xmin FROM pg_extension UNION ALL SELECT ctid, xmin FROM pg_cast UNION ALL SELECT ctid, xmin FROM pg_ts_dict
         UNION ALL SELECT ctid, xmin FROM pg_ts_config UNION ALL SELECT ctid, xmin FROM pg_ts_config_map) r WHERE xmin <> '1'));
+END $$;
+
+-- Changes with each write of a published table's pg_class row. It is NULL unless pg_class has the content of this session's latest probe_catalogs.
+CREATE OR REPLACE FUNCTION slipstream.probe_published_class_rows() RETURNS numeric LANGUAGE plpgsql STABLE /* fixed settings */
+SET max_parallel_workers_per_gather = 0 AS $$
+BEGIN
+    RETURN (SELECT sum(hashtextextended((row_id, writer)::text COLLATE "C", 0)) FILTER (WHERE oid IN (SELECT prrelid FROM pg_publication_rel))
+        FROM slipstream.list_class_rows()
+        HAVING to_jsonb(sum(row_hash)) = nullif(current_setting('slipstream.relation_rows', true), '')::jsonb -> 'classHash');
+END $$;
+
+-- Makes this transaction a commit in every relay's log. Its entry names no marked transaction, so it has no effect on a replica.
+CREATE OR REPLACE FUNCTION slipstream.emit_file_check() RETURNS xid LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
+BEGIN
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY[
+        slipstream.make_entry('event', 'captured', pg_current_xact_id()::xid::text::oid, 0, 0::oid, '{"scope": "files"}')]);
+    RETURN pg_current_xact_id()::xid;
 END $$;
