@@ -185,11 +185,12 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 			fork := change.Fork{Timeline: progress.History.Timeline, Position: progress.After}
 			s.setLineage(change.Lineage{History: history, Forks: append(slices.Clone(s.lineage.Forks), fork)})
 		}
-		progress.History = records[0].History
+		progress.History, s.hasChangedLog = records[0].History, true // A following relay can have changed its upstream.
 	}
 	for index := range records {
 		record := &records[index]
 		if record.IsCommit() && record.Position > progress.After {
+			s.reportLogChange(record.Position)
 			progress.After, progress.CommitTime = record.Position, progress.CommitTime.Advance(record.CommitTime)
 		}
 		if record.Kind == change.KindHeartbeat {

@@ -65,6 +65,8 @@ type Subscription struct {
 	heartbeatRequest uint64
 	// urgentRequest is the newest heartbeatRequest that was urgent.
 	urgentRequest uint64
+	// isSourceWAL is that of the relay's wire.Reply. hasChangedLog is set from a reset to the next commit or heartbeat.
+	isSourceWAL, hasChangedLog bool
 }
 
 // Subscribe starts reading the commits after `after`, which is a position on history.
@@ -161,6 +163,14 @@ func (s *Subscription) Close() {
 	<-s.finished
 }
 
+// reportLogChange precedes the queuing of a commit or heartbeat at position. It requires mutex.
+func (s *Subscription) reportLogChange(position change.Position) {
+	if s.hasChangedLog && !s.isSourceWAL && s.config.OnLogChange != nil {
+		s.config.OnLogChange(position)
+	}
+	s.hasChangedLog = false
+}
+
 // setLineage requires mutex.
 func (s *Subscription) setLineage(lineage change.Lineage) {
 	if s.lineage = lineage; s.config.OnLineage != nil {
@@ -239,6 +249,9 @@ func (s *Subscription) acceptConnection(conn *connection) {
 		s.config.OnSource(conn.reply.IsSourceWAL)
 	}
 	s.mutex.Lock()
+	s.isSourceWAL = conn.reply.IsSourceWAL
+	// A subscriber with one relay begins in the log that it has left.
+	s.hasChangedLog = s.hasChangedLog || !conn.reply.IsResumed && (s.status.Address != "" || len(s.config.Addresses) > 1)
 	if s.status.Address != "" && s.status.Address != conn.address {
 		s.status.FailoverCount++
 	}

@@ -83,7 +83,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
 	s.historyTracker.noteStart(start.History, s.getSeedStatePath())
-	relayConfig.OnLineage = s.historyTracker.setLineage
+	relayConfig.OnLineage, relayConfig.OnLogChange = s.historyTracker.setLineage, s.publisher.SuspendFrom
 	// No later record corrects a definition that the seed has read and a failover has lost.
 	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)

@@ -103,6 +103,7 @@ type Publisher struct {
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
 	suspension      suspension
+	logChange       logChange
 	planEpoch       uint64
 	// deferredNames are those of the next snapshot.
 	deferredNames *DeferredNames
@@ -152,8 +153,12 @@ func (p *Publisher) Run(ctx context.Context) error {
 func (p *Publisher) Publish(ctx context.Context, position change.Position) error {
 	p.mutex.Lock()
 	withdrawalCount, isSuspended := p.withdrawalCount, p.suspension.advanceTo(position)
+	awaitsHeartbeat, isExpired := p.advanceLogChange(position)
 	p.mutex.Unlock()
-	if isSuspended {
+	if isExpired {
+		p.Withdraw(logChangeReason)
+	}
+	if isSuspended || awaitsHeartbeat {
 		return nil
 	}
 
@@ -195,6 +200,7 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 	next := *p.state.Load()
 	received := confirmation{requestedAt: Instant(token), position: position}
 	p.suspension.addConfirmation(received)
+	p.logChange.addConfirmation(received)
 	if next.snapshot == nil || token > uint64(Now()) || !p.confirmations.add(received) {
 		return
 	}

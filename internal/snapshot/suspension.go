@@ -60,7 +60,7 @@ func (p *Publisher) Resume() {
 }
 
 func (s *suspension) addConfirmation(received confirmation) {
-	if s.startedAt != 0 && s.endPosition == 0 && received.requestedAt > s.startedAt && received.requestedAt <= Now() {
+	if s.startedAt != 0 && (s.endPosition == 0 || received.position < s.endPosition) && received.requestedAt > s.startedAt && received.requestedAt <= Now() {
 		s.endPosition = received.position
 	}
 }

@@ -347,6 +347,7 @@
 - [Nodes returned to a former primary](relay/former-primary.md)
 - [A relay's restart beside a gap caused a seed](relay/gap-during-relay-restart.md)
 - [Large objects delayed heartbeats](relay/large-objects-delay-heartbeats.md)
+- [A mark that a change of relay skipped](relay/marks-after-relay-change.md)
 - [Prepared writes differed from a standby's](relay/prepared-write-regressions.md)
 - [One start with an address of a promoted clone disabled a replica for good](relay/promoted-clone.md)
 - [`status` called the new primary a ready standby](relay/promoted-host-in-status.md)

@@ -1,0 +1,42 @@
+package schema
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+// The second relay's probe covers both commits, so it marks the one that the replica already has.
+func TestRowsFollowTheAuditAfterARelayChange(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", RelayCount: 2, Fixture: payrollFixture + "CREATE TABLE note (id int PRIMARY KEY)"})
+	c.ExecPrimary(t, "INSERT INTO note VALUES (1)") // A relay marks the first commit of a connection.
+	c.WaitUntilCaughtUp(t)
+	c.WaitUntilCaughtUp(t)
+	address := c.GetReplicaStatus(t, 0).RelayAddress
+	index := slices.IndexFunc(c.Relays, func(relay *cluster.Node) bool { return relay.ListenAddress == address })
+	first, second := c.Relays[index], c.Relays[1-index]
+	testsupport.RequireNoError(t, second.Signal(syscall.SIGSTOP))
+	c.ExecPrimary(t, "INSERT INTO note VALUES (2)")
+	c.WaitUntilCaughtUp(t)
+	first.Kill()
+
+	blocker := c.ConnectPrimary(t)
+	pgtest.Exec(t, blocker, "BEGIN; SELECT FROM slipstream.capture_state FOR UPDATE") // It delays the audit.
+	c.ExecPrimary(t, "UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'; INSERT INTO salary VALUES (1)")
+	testsupport.RequireNoError(t, second.Signal(syscall.SIGCONT))
+	store := c.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the store has the row", func() bool { return pgtest.QueryValue[int](t, store, countSalaries) == 2 })
+	c.ExecPrimary(t, "INSERT INTO note VALUES (3)") // The replica publishes a commit before it applies the next.
+	pgtest.WaitUntil(t, "the store has the next commit", func() bool { return pgtest.QueryValue[int](t, store, "SELECT count(*) FROM note") == 3 })
+	if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "2" {
+		t.Error("alice has read the row that committed with her revocation")
+	}
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	checkNoLeak(t, c, countSalaries)
+}
