@@ -35,6 +35,7 @@ func (r *reconciler) dropDisplacedObjects(ctx context.Context) error {
 	}
 	var names []string
 	var scopes []uint32
+	var relationNames []objectName
 	successors := map[objectName][]*object{}
 	for _, o := range r.changed {
 		if nameSpaces[o.Class] == "" || o.previous != nil && !o.isRenamed() {
@@ -45,9 +46,12 @@ func (r *reconciler) dropDisplacedObjects(ctx context.Context) error {
 			return err
 		}
 		names, scopes, successors[name] = append(names, name.name), append(scopes, name.schema), append(successors[name], o)
+		if nameSpaces[o.Class] == description.ClassRelation {
+			relationNames = append(relationNames, name)
+		}
 	}
-	if len(names) == 0 {
-		return nil
+	if err := r.renameReplicaIndexes(ctx, relationNames); err != nil || len(names) == 0 {
+		return err
 	}
 	holders, err := r.loadEach(ctx, "(SELECT DISTINCT * FROM unnest($1::text[], $2::oid[]) n(name, scope)) n", isNameHolderSQL, names, scopes)
 	for _, holder := range holders {

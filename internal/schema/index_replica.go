@@ -107,6 +107,37 @@ func (m *maintainer) setIndexOptions(ctx context.Context, s session, options Ind
 	return err
 }
 
+// formatReplicaIndexName returns the name of a replica-only index that cannot have a configured one.
+func formatReplicaIndexName(marker string, tableOID uint32) string {
+	return fmt.Sprintf("slipstream_index_%08x_%d", uint32(xxh3.HashString(marker)), tableOID)
+}
+
+// renameReplicaIndexes frees the names that the primary has given to relations or indexes.
+func (s session) renameReplicaIndexes(ctx context.Context, takenNames []objectName) error {
+	if len(takenNames) == 0 {
+		return nil
+	}
+	names, schemaOIDs := make([]string, len(takenNames)), make([]uint32, len(takenNames))
+	for index, taken := range takenNames {
+		names[index], schemaOIDs[index] = taken.name, taken.schema
+	}
+	type holder struct {
+		OID, TableOID uint32
+		Marker        string
+	}
+	holders, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[holder], `
+		SELECT holder.* FROM unnest($1::text[], $2::oid[]) taken(name, schema_oid), LATERAL (
+			SELECT c.oid, indrelid, description FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_description ON objoid = c.oid AND classoid = c.tableoid
+			WHERE relname = taken.name::name AND relnamespace = (SELECT store_oid FROM slipstream.object WHERE class = 'schema' AND oid = schema_oid AND sub = 0)
+				AND starts_with(description, $3) AND `+isUndescribedSQL+` OFFSET 0) holder`, names, schemaOIDs, replicaIndexMarker)
+	for _, index := range holders {
+		if err == nil {
+			err = s.renameIndex(ctx, index.OID, formatReplicaIndexName(index.Marker, index.TableOID))
+		}
+	}
+	return err
+}
+
 // replicaIndexTargetsSQL selects the ready tables, or leaf partitions, of the table $1 that lack an index with the comment $2.
 const replicaIndexTargetsSQL = `
 	SELECT store_oid, store_oid::regclass::text, store_oid = to_regclass($1)::oid FROM slipstream.table_state
@@ -123,7 +154,8 @@ func (m *maintainer) listReplicaIndexJobs(ctx context.Context, s session) (jobs 
 		}
 		tableName := choose(replicaIndexQualified.MatchString(index.table), index.table, "public."+index.table)
 		var targets []target
-		exists, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT to_regclass($1) IS NOT NULL", tableName)
+		exists, err := pgclient.QueryValue[bool](ctx, s.conn, `SELECT EXISTS (
+			SELECT FROM pg_class c JOIN slipstream.table_state ON store_oid = c.oid WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p', 'm'))`, tableName)
 		if exists {
 			targets, err = pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[target], replicaIndexTargetsSQL, tableName, index.marker)
 		}
@@ -141,7 +173,7 @@ func (m *maintainer) listReplicaIndexJobs(ctx context.Context, s session) (jobs 
 			if m.monitor.hasRecentFailure(replicaIndexKey{index.marker, table.Name}) {
 				continue
 			}
-			name := fmt.Sprintf("slipstream_index_%08x_%d", uint32(xxh3.HashString(index.marker)), table.OID)
+			name := formatReplicaIndexName(index.marker, table.OID)
 			if table.IsConfigured && index.name != "" {
 				name = index.name
 			}
@@ -202,14 +234,17 @@ func (s session) resolveReplicaIndex(ctx context.Context, index replicaIndex, ta
 // buildReplicaIndex does nothing if the table has got the index or another name since the search, or is no longer ready.
 func (m *maintainer) buildReplicaIndex(ctx context.Context, b *concurrentBuild, index replicaIndex, tableOID uint32, tableName, name string) (isBuilt bool, _ error) {
 	// An excluded index has no relation that would reserve its name.
-	isNameTaken, err := pgclient.QueryRows(ctx, b.conn, pgx.RowTo[bool], `SELECT EXISTS (
-			SELECT FROM slipstream.object WHERE class = 'index' AND parent = id AND definition ->> 'name' = (parse_ident($4))[1]::name::text)
-		FROM slipstream.table_state WHERE store_oid = $1 AND store_oid::regclass::text = $2 AND state = 'ready'
+	conflicts, err := pgclient.QueryRows(ctx, b.conn, pgx.RowTo[string], `SELECT CASE
+			WHEN EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND parent = id AND definition ->> 'name' = index_name::text)
+				THEN 'the primary has an index with the name '
+			WHEN EXISTS (SELECT FROM pg_class WHERE relname = index_name AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = $1))
+				THEN 'another relation has the name ' ELSE '' END
+		FROM slipstream.table_state, CAST((parse_ident($4))[1] AS name) index_name WHERE store_oid = $1 AND store_oid::regclass::text = $2 AND state = 'ready'
 		  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = store_oid AND obj_description(indexrelid, 'pg_class') = $3)`, tableOID, tableName, index.marker, name)
-	if len(isNameTaken) == 0 {
+	if len(conflicts) == 0 {
 		return false, err
-	} else if isNameTaken[0] {
-		return false, pgclient.UnsupportedError("the primary has an index with the name " + name)
+	} else if conflicts[0] != "" {
+		return false, pgclient.UnsupportedError(conflicts[0] + name)
 	}
 	body, err := b.resolveReplicaIndex(ctx, index, tableName)
 	if err != nil {

@@ -166,3 +166,34 @@ func TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaIndexYieldsItsNameToThePrimary(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT n, 0, n FROM generate_series(1, 9) n; CREATE SCHEMA other")
+	p.options.ReplicaIndexes = []string{"CREATE INDEX first ON t (a)", "CREATE INDEX second ON t (a DESC)", "CREATE INDEX third ON t (a, b)"}
+	p.seed(p.primary)
+	p.run("CREATE TABLE first (id int PRIMARY KEY); CREATE INDEX second ON t (b); CREATE TABLE other.third (id int PRIMARY KEY)")
+	p.checkSameResult("SELECT count(*)::text FROM first")
+	p.checkSameResult("SELECT indkey::text FROM pg_index WHERE indexrelid = 'second'::regclass")
+	p.waitForIndexes("first_pkey", "second", "slipstream_index", "slipstream_index", "t_pkey", "third")
+
+	p.options.ReplicaIndexes = nil
+	p.startMaintenance()
+	p.waitForIndexes("first_pkey", "second", "t_pkey")
+}
+
+func TestUnusableReplicaIndexIsReportedWithoutABuild(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (0); CREATE VIEW v AS TABLE t")
+	// A build of the first index would fail with a division by zero.
+	p.options.ReplicaIndexes = []string{"CREATE INDEX v ON t ((1 / id))", "CREATE INDEX ON v (id)"}
+	p.options.IndexMonitor = &IndexMonitor{}
+	p.startMaintenance()
+	pgtest.WaitUntil(t, "both indexes have failed", func() bool { return len(p.options.IndexMonitor.ListFailures()) == 2 })
+	if actual, expected := p.options.IndexMonitor.ListFailures(), []string{
+		`replica-only index "CREATE INDEX ON v (id)": the table does not exist`,
+		`replica-only index "CREATE INDEX v ON t ((1 / id))": another relation has the name v`,
+	}; !slices.Equal(actual, expected) {
+		t.Errorf("the failures are %q, expected %q", actual, expected)
+	}
+}

@@ -221,6 +221,7 @@
 - [Multirange types and range constructors had wrong names](definitions/renamed-range-parts.md)
 - [A repeated query ran dblink twice](definitions/repeated-dblink.md)
 - [Many commands on one object in one transaction took quadratic time](definitions/repeated-descriptions.md)
+- [A replica-only index with a name that the primary starts to use](definitions/replica-index-names.md)
 - [Operator commands missed replicas that were not subscribed](definitions/replicas-missing-from-commands.md)
 - [The check of generated columns' inputs matched too much and too little](definitions/row-check-inputs.md)
 - [A composite type that changed beside an uncommitted user gave wrong values](definitions/row-type-change-beside-new-user.md)
