@@ -13,11 +13,11 @@ import (
 func TestSchemaChangeWaitsForItsReadersWhileOtherTablesStayFresh(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: readersFixture, ReplicaArguments: []string{"--reader-grace-time=1h"}})
-	store, holding, other := c.ConnectStore(t, 0), connectReplica(t, c), connectReplica(t, c)
+	store, primary, holding, other := c.ConnectStore(t, 0), c.ConnectPrimary(t), connectReplica(t, c), connectReplica(t, c)
 	waitUntilBlocked := func(index int, change string) {
 		t.Log(change)
-		c.ExecPrimary(t, change)
-		c.ExecPrimary(t, fmt.Sprint("UPDATE customer SET depot = ", index))
+		pgtest.Exec(t, primary, change)
+		pgtest.Exec(t, primary, fmt.Sprint("UPDATE customer SET depot = ", index))
 		waitForReplica(t, other, fmt.Sprintf("SELECT depot = %d FROM customer", index))
 		pgtest.WaitUntil(t, "apply waits for the reader", func() bool {
 			return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock')")
@@ -45,7 +45,7 @@ func TestSchemaChangeWaitsForItsReadersWhileOtherTablesStayFresh(t *testing.T) {
 	// A change that cannot be deferred ends the wait.
 	pgtest.Exec(t, holding, "BEGIN; TABLE ledger")
 	waitUntilBlocked(0, "ALTER TABLE ledger DROP note")
-	c.ExecPrimary(t, "CREATE TYPE pair AS (first int, second int)")
+	pgtest.Exec(t, primary, "CREATE TYPE pair AS (first int, second int)")
 	c.CompareTables(t, "public.etl_buffer")
 	checkRefused(t, holding, "TABLE ledger", "40001")
 	checkUndisturbed(t, c)
@@ -53,7 +53,7 @@ func TestSchemaChangeWaitsForItsReadersWhileOtherTablesStayFresh(t *testing.T) {
 
 func TestQueryFinishesDuringEndlessSchemaChanges(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: readersFixture})
+	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE price (id int PRIMARY KEY, amount int); INSERT INTO price VALUES (1, 1)"})
 	store, primary, reader := c.ConnectStore(t, 0), c.ConnectPrimary(t), connectReplica(t, c)
 	// Each attempt meets a change, and outlasts the grace time.
 	changeCount := 0
@@ -72,6 +72,6 @@ func TestQueryFinishesDuringEndlessSchemaChanges(t *testing.T) {
 	_, err := reader.Exec(ctx, "SELECT amount, pg_sleep(1.5) FROM price")
 	stop()
 	testsupport.RequireNoError(t, err)
-	c.CompareTables(t, "public.etl_buffer")
+	c.CompareTables(t)
 	checkUndisturbed(t, c)
 }

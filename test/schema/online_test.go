@@ -69,7 +69,7 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL+"; DECLARE unread CURSOR FOR "+onlineSummarySQL)
 			pgtest.Exec(t, late, "BEGIN; SELECT; PREPARE summary AS "+onlineSummarySQL)
 			for _, command := range commands {
-				c.ExecPrimary(t, command)
+				pgtest.Exec(t, primary, command)
 			}
 			c.WaitUntilCaughtUp(t)
 			checkCurrent(fresh, onlineSummarySQL, onlineSummarySQL)
@@ -97,11 +97,11 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		// A snapshot between two detaches keeps its running query, but cannot plan the first partition.
 		pgtest.Exec(t, holding, "BEGIN")
 		expectedBeforeBoth := pgtest.QueryValue[string](t, holding, onlineSummarySQL)
-		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY")
+		pgtest.Exec(t, primary, "ALTER TABLE scan DETACH PARTITION scan_3 CONCURRENTLY")
 		c.WaitUntilCaughtUp(t)
 		expected := pgtest.QueryValue[string](t, primary, onlineSummarySQL)
 		pgtest.Exec(t, late, "BEGIN; DECLARE unread CURSOR FOR "+onlineSummarySQL)
-		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
+		pgtest.Exec(t, primary, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
 		c.WaitUntilCaughtUp(t)
 		if actual := pgtest.QueryValue[string](t, late, "FETCH unread"); actual != expected {
 			t.Errorf("a cursor between two detaches read %q, expected %q", actual, expected)
@@ -119,12 +119,12 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		if count := pgtest.QueryValue[int](t, store, "SELECT count(DISTINCT xmin::text) "+releasedSQL); count != 1 {
 			t.Errorf("%d transactions have released the partitions of one parent, expected 1", count)
 		}
-		c.ExecPrimary(t, "ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
+		pgtest.Exec(t, primary, "ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
 		c.WaitUntilCaughtUp(t)
 
 		// ANALYZE clears relhassubclass of a parent without an attached partition, and the planner then scans no retained one.
 		pgtest.Exec(t, holding, "BEGIN; SELECT")
-		c.ExecPrimary(t, "ALTER TABLE visit DETACH PARTITION visit_1 CONCURRENTLY")
+		pgtest.Exec(t, primary, "ALTER TABLE visit DETACH PARTITION visit_1 CONCURRENTLY")
 		c.WaitUntilCaughtUp(t)
 		pgtest.Exec(t, store, "ANALYZE public.visit")
 		checkRefused(t, holding, "TABLE visit", "40001")
@@ -138,22 +138,22 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			"CREATE TABLE others PARTITION OF scan DEFAULT; INSERT INTO scan VALUES (250, 1, 1); DROP TABLE others", "DROP TABLE scan_2",
 		} {
 			pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
-			c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
+			pgtest.Exec(t, primary, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
 			c.WaitUntilCaughtUp(t)
 			pgtest.Exec(t, late, "BEGIN; SELECT")
 			checkRefused(t, late, "TABLE pg_inherits", "concurrently detached partition")
 			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
 			checkRefused(t, late, "SELECT relpartbound FROM pg_class", "concurrently detached partition")
-			c.ExecPrimary(t, command)
+			pgtest.Exec(t, primary, command)
 			c.WaitUntilCaughtUp(t)
 			checkRefused(t, holding, onlineSummarySQL, "40001")
 			pgtest.Exec(t, holding, "ROLLBACK")
 			pgtest.Exec(t, late, "ROLLBACK")
-			c.ExecPrimary(t, "CREATE TABLE IF NOT EXISTS scan_2 (LIKE scan); ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
+			pgtest.Exec(t, primary, "CREATE TABLE IF NOT EXISTS scan_2 (LIKE scan); ALTER TABLE scan ATTACH PARTITION scan_2 FOR VALUES FROM (200) TO (300)")
 			c.WaitUntilCaughtUp(t)
 		}
 		pgtest.Exec(t, holding, "BEGIN; "+onlineSummarySQL)
-		c.ExecPrimary(t, "ALTER TABLE scan_3 ADD note text; ALTER TABLE scan ATTACH PARTITION scan_3 FOR VALUES FROM (300) TO (400)")
+		pgtest.Exec(t, primary, "ALTER TABLE scan_3 ADD note text; ALTER TABLE scan ATTACH PARTITION scan_3 FOR VALUES FROM (300) TO (400)")
 		c.WaitUntilCaughtUp(t)
 		_, err = holding.Exec(t.Context(), onlineSummarySQL)
 		testsupport.ExpectKnownIssue(t, "Attaching a table with rows ends older transactions", "40001", err)
