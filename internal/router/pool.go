@@ -85,7 +85,9 @@ type connectionSet struct {
 	partitions map[*pool]*partition
 	// idle holds each *connection that is not borrowed, the longest idle first, and waiters each *claim in the order of arrival.
 	idle, waiters list.List
-	active        map[*connection]struct{}
+	// reusers has each pool's waiters other than logins, in the same order.
+	reusers map[*pool]*list.List
+	active  map[*connection]struct{}
 	// activeTime is the integral of the number of active connections, up to countedAt.
 	activeTime time.Duration
 	countedAt  time.Time
@@ -109,7 +111,8 @@ type claim struct {
 	mayOpen bool
 
 	queuedAt time.Time
-	element  *list.Element
+	// element is in waiters, and reuserElement in reusers.
+	element, reuserElement *list.Element
 	// granted receives the connection, or nil for a slot.
 	granted chan *connection
 }
@@ -162,7 +165,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 		s.takeSlot(c.pool)
 		return nil, true
 	}
-	c.queuedAt, c.granted, c.element = now, make(chan *connection, 1), s.waiters.PushBack(c)
+	s.enqueue(c, now)
 	return nil, false
 }
 
@@ -179,7 +182,7 @@ func (s *connectionSet) withdraw(c *claim) {
 	s.mutex.Lock()
 	isQueued := c.element != nil
 	if isQueued {
-		s.waiters.Remove(c.element)
+		s.dequeue(c)
 	}
 	s.mutex.Unlock()
 	if isQueued {
@@ -227,6 +230,13 @@ func (s *connectionSet) release(c *connection, now time.Time) {
 			if replacing = waiter; now.Sub(waiter.queuedAt) > maxOvertakeTime {
 				break
 			}
+		}
+	}
+	// Waiters that may not replace c can fill the search, and must not leave it idle before a later one that can use it.
+	if replacing == nil {
+		if waiter := s.findReuser(c); waiter != nil {
+			s.grant(waiter, c)
+			return
 		}
 	}
 	s.setActive(c, false, now)
@@ -441,7 +451,42 @@ func (s *connectionSet) grantSlots() {
 }
 
 func (s *connectionSet) grant(waiter *claim, c *connection) {
-	s.waiters.Remove(waiter.element)
-	waiter.element = nil
+	s.dequeue(waiter)
 	waiter.granted <- c
+}
+
+func (s *connectionSet) enqueue(c *claim, now time.Time) {
+	if c.queuedAt, c.granted, c.element = now, make(chan *connection, 1), s.waiters.PushBack(c); c.state == nil {
+		return
+	}
+	if s.reusers == nil {
+		s.reusers = map[*pool]*list.List{}
+	}
+	if s.reusers[c.pool] == nil {
+		s.reusers[c.pool] = list.New()
+	}
+	c.reuserElement = s.reusers[c.pool].PushBack(c)
+}
+
+func (s *connectionSet) dequeue(c *claim) {
+	if s.waiters.Remove(c.element); c.reuserElement != nil {
+		if s.reusers[c.pool].Remove(c.reuserElement); s.reusers[c.pool].Len() == 0 {
+			delete(s.reusers, c.pool)
+		}
+	}
+	c.element, c.reuserElement = nil, nil
+}
+
+// findReuser returns the first waiter that can use c, or nil.
+func (s *connectionSet) findReuser(c *connection) *claim {
+	if own := s.reusers[c.partition.pool]; own != nil {
+		element := own.Front()
+		for range min(own.Len(), maxSearchLength) {
+			if waiter := element.Value.(*claim); waiter.canUse(c) {
+				return waiter
+			}
+			element = element.Next()
+		}
+	}
+	return nil
 }

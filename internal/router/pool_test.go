@@ -46,17 +46,17 @@ func TestIdleSessionTakesTheLatestConnectionWithItsState(t *testing.T) {
 	}
 }
 
-// TestPoolModel runs random clients of several pools against one connectionSet.
+// TestPoolModel runs random clients of several pools against one connectionSet. An opening takes some steps, and can fail.
 func TestPoolModel(t *testing.T) {
 	type client struct {
-		claim      claim
-		state      sessionState
-		isQueued   bool
-		connection *connection
+		claim               claim
+		state               sessionState
+		isQueued, isOpening bool
+		connection          *connection
 	}
 	for seed := range uint64(300) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(0, 0)
-		set, pools, clients := &connectionSet{limit: 1 + random.IntN(4)}, []*pool{{}, {}, {}}, make([]client, 8)
+		set, pools, clients := &connectionSet{limit: 1 + random.IntN(8)}, []*pool{{}, {}, {}}, make([]client, 16)
 		for index := range clients {
 			c := &clients[index]
 			settings := [][]routerlink.Setting{nil, {{Name: "a"}}, {{Name: "app.b", IsPlaceholder: true}}}[random.IntN(3)]
@@ -65,7 +65,9 @@ func TestPoolModel(t *testing.T) {
 			c.claim.pool.sessionCount.Add(1)
 		}
 		accept := func(c *client, granted *connection) {
-			if c.isQueued = false; granted == nil {
+			if c.isQueued, c.isOpening = false, granted == nil && !c.isOpening; c.isOpening {
+				return
+			} else if granted == nil {
 				socket, _ := net.Pipe()
 				granted = &connection{socket: socket, conn: socket}
 				set.adopt(granted, c.claim.pool, now)
@@ -79,13 +81,18 @@ func TestPoolModel(t *testing.T) {
 				granted.privateState = &c.state
 			}
 		}
-		for range 300 {
+		for range 600 {
 			now = now.Add(time.Duration(random.IntN(40)) * time.Millisecond)
 			switch c, isRare := &clients[random.IntN(len(clients))], random.IntN(6) == 0; {
 			case c.isQueued && isRare:
 				set.withdraw(&c.claim)
 				c.isQueued = false
 			case c.isQueued:
+			case c.isOpening && isRare:
+				set.releaseSlot(c.claim.pool)
+				c.isOpening = false
+			case c.isOpening:
+				accept(c, nil)
 			case c.connection != nil && isRare:
 				set.discard(c.connection)
 				c.connection = nil
@@ -101,7 +108,7 @@ func TestPoolModel(t *testing.T) {
 					accept(c, granted)
 				}
 			}
-			heldCount := 0
+			heldCount, openingCount := 0, 0
 			for index := range clients {
 				c := &clients[index]
 				if c.isQueued && len(c.claim.granted) > 0 {
@@ -109,12 +116,19 @@ func TestPoolModel(t *testing.T) {
 				}
 				if c.connection != nil {
 					heldCount++
+				} else if c.isOpening {
+					openingCount++
+				} else if own := set.partitions[c.claim.pool]; c.isQueued && own != nil && slices.ContainsFunc(own.idle, c.claim.canUse) {
+					t.Fatalf("seed %d: a client waits although it can use an idle connection", seed)
 				}
 			}
-			if set.slotCount > set.limit || set.slotCount != heldCount+set.idle.Len() || len(set.active) != heldCount ||
-				set.waiters.Len() > 0 && heldCount < set.limit {
-				t.Fatalf("seed %d: %d slots of %d, %d held, %d active, %d idle, %d waiters",
-					seed, set.slotCount, set.limit, heldCount, len(set.active), set.idle.Len(), set.waiters.Len())
+			if set.waiters.Len() == 0 && len(set.reusers) > 0 {
+				t.Fatalf("seed %d: %d pools have a queue without a waiter", seed, len(set.reusers))
+			}
+			if set.slotCount > set.limit || set.slotCount != heldCount+openingCount+set.idle.Len() || len(set.active) != heldCount ||
+				set.openingCount != openingCount || set.waiters.Len() > 0 && heldCount+openingCount < set.limit && (set.slotCount < set.limit || openingCount < minOpeningLimit) {
+				t.Fatalf("seed %d: %d slots of %d, %d held, %d active, %d being opened (counted: %d), %d idle, %d waiters",
+					seed, set.slotCount, set.limit, heldCount, len(set.active), openingCount, set.openingCount, set.idle.Len(), set.waiters.Len())
 			}
 		}
 	}
@@ -167,5 +181,23 @@ func TestPoolsDoNotKeepReplacingEachOthersConnections(t *testing.T) {
 	}
 	if len(requests) > set.limit || openedCount > 3*set.limit {
 		t.Errorf("7 s after the pause %d requests are unfinished, and %d connections have been opened", len(requests), openedCount)
+	}
+}
+
+// While slow openings forbid a replacement, a queue of other pools' clients must not hide a waiter from its own pool's connection.
+func TestWaiterBehindBlockedReplacementsGetsAConnectionOfItsPool(t *testing.T) {
+	set, own, other, now := &connectionSet{limit: minOpeningLimit + 1}, &pool{}, &pool{}, time.Unix(0, 0)
+	own.sessionCount.Store(2)
+	other.sessionCount.Store(2 * maxSearchLength)
+	borrowed := &connection{}
+	set.acquire(&claim{pool: own, mayOpen: true}, now)
+	set.adopt(borrowed, own, now)
+	for range other.sessionCount.Load() {
+		set.acquire(&claim{pool: other, state: &sessionState{}, mayOpen: true}, now)
+	}
+	waiter := &claim{pool: own, state: &sessionState{}, mayOpen: true}
+	set.acquire(waiter, now)
+	if set.release(borrowed, now); len(waiter.granted) == 0 || <-waiter.granted != borrowed {
+		t.Errorf("the waiter has not got the released connection of its pool; %d connections are idle", set.idle.Len())
 	}
 }

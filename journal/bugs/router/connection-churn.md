@@ -14,6 +14,9 @@ missed, and the replicas spent their time on new backends. Every benchmark on on
 
 `TestPoolsDoNotKeepReplacingEachOthersConnections` is that simulation. A limit on all openings was rejected, because a few slow login triggers would then block a replica's free slots.
 
+The limit brought a bug of its own. A release inspects 64 waiters. If all of them were logins or of other pools, and might not replace, the connection went idle although a later waiter of its pool could use it.
+That waiter then advanced only at the rate of the openings. Each pool now has its own queue as well.
+
 **This is no cure for more pools than slots.** Hundreds of application hosts still replace connections at the limit's rate. The cure is to share connections across addresses, but the store's cached plans hold
 `inet_client_addr()`, which policies may use. That needs a way to change or to refuse it for each transaction, and is not built.
 
