@@ -43,3 +43,27 @@ func TestCancelledPublishKeepsTheNewestSnapshot(t *testing.T) {
 		f.commit(2)
 	}
 }
+
+func TestPublishReplacesAnExporterThatDoesNotRespond(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.commit(1)
+	f.exporters.mutex.Lock()
+	newest := f.exporters.newest
+	newest.startedAt = time.Now().Add(time.Hour) // Prevents its rotation.
+	f.exporters.mutex.Unlock()
+	pid := int(newest.conn.PID())
+	// The context only ends a failing test: storeTimeout has to end the first attempt.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := errors.Join(syscall.Kill(pid, syscall.SIGSTOP), f.Publish(ctx, 1), syscall.Kill(pid, syscall.SIGCONT)); err != nil {
+		t.Fatal(err)
+	}
+	lease, err := f.Acquire(t.Context(), anyPrefix, newReader())
+	if err != nil {
+		t.Fatal(err)
+	} else if lease.snapshot.exporter == newest {
+		t.Fatal("the published snapshot is that of the stopped exporter")
+	}
+	checkImport(t, f.store.Open(t), lease)
+}
