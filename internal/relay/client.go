@@ -45,7 +45,7 @@ type ClientConfig struct {
 	// OnSource, if set, receives wire.Reply.IsSourceWAL before a Subscription queues any record of that relay. It must not block.
 	OnSource func(isWAL bool)
 	// OnLogChange, if set, receives the position of the first commit or heartbeat of a pgoutput log that can be another than that of the
-	// previous commit, before a Subscription queues it. It must not block.
+	// previous commit, before a Subscription queues it. The Subscription waits for it.
 	OnLogChange func(change.Position)
 	// OnLineage, if set, receives a lineage that contains the subscriber's position, before any record of a new timeline. It must not block.
 	OnLineage func(change.Lineage)

@@ -83,7 +83,8 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
 	s.historyTracker.noteStart(start.History, s.getSeedStatePath())
-	relayConfig.OnLineage, relayConfig.OnLogChange = s.historyTracker.setLineage, s.publisher.SuspendFrom
+	relayConfig.OnLineage, relayConfig.OnLogChange = s.historyTracker.setLineage, s.recordLogChange
+	s.restoreLogChange()
 	// No later record corrects a definition that the seed has read and a failover has lost.
 	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)
@@ -275,6 +276,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))
 		subscription.ReportDurable(durable)
+		s.removeLogChange(durable)
 		s.retainer.SetPosition(min(durable, catchUpStart))
 		if isFresh(s.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()

@@ -106,6 +106,7 @@ type node struct {
 	timelines      *primary.TimelineGuard
 	retainer       *relay.Retainer
 	relaySource    relaySource
+	logChange      logChangeFile
 	historyTracker historyTracker
 	slowDisk       slowDiskClaim
 	// ambiguousKeys is shared by all Stores.

@@ -12,10 +12,11 @@ const (
 	logChangeTimeout = time.Minute
 )
 
-// logChange is the state from SuspendFrom to its heartbeat. The zero value means that there is none.
+// logChange is the state of the latest SuspendFrom.
 type logChange struct {
 	suspension
-	firstPosition change.Position
+	// resumedPosition is the first one after it that Publish has received, or 0.
+	firstPosition, resumedPosition change.Position
 }
 
 // SuspendFrom makes Publish do nothing from position on, until a heartbeat that is requested after this call. Resume does not end that.
@@ -28,13 +29,23 @@ func (p *Publisher) SuspendFrom(position change.Position) {
 	if p.logChange.startedAt != 0 {
 		position = min(position, p.logChange.firstPosition)
 	}
-	p.logChange = logChange{suspension{startedAt: Now()}, position}
+	p.logChange = logChange{suspension: suspension{startedAt: Now()}, firstPosition: position}
 	p.demandHeartbeat()
+}
+
+// HasLogChangeEnded reports whether the latest SuspendFrom has ended at or before position.
+func (p *Publisher) HasLogChangeEnded(position change.Position) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.logChange.resumedPosition != 0 && p.logChange.resumedPosition <= position
 }
 
 // advanceLogChange reports whether SuspendFrom applies to position, and whether the newest snapshot has reached logChangeTimeout. It requires mutex.
 func (p *Publisher) advanceLogChange(position change.Position) (isSuspended, isExpired bool) {
-	if !p.logChange.advanceTo(position) || position < p.logChange.firstPosition {
+	if p.logChange.startedAt != 0 && !p.logChange.advanceTo(position) {
+		p.logChange.resumedPosition = position
+	}
+	if p.logChange.startedAt == 0 || position < p.logChange.firstPosition {
 		return false, false
 	}
 	// Without a heartbeat the primary can be unreachable, and the snapshot then serves the readers that accept any staleness.

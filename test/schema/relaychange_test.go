@@ -35,7 +35,17 @@ func TestRowsFollowTheAuditAfterARelayChange(t *testing.T) {
 	c.ExecPrimary(t, "INSERT INTO note VALUES (3)") // The replica publishes a commit before it applies the next.
 	pgtest.WaitUntil(t, "the store has the next commit", func() bool { return pgtest.QueryValue[int](t, store, "SELECT count(*) FROM note") == 3 })
 	if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "2" {
-		t.Error("alice has read the row that committed with her revocation")
+		t.Fatal("alice has read the row that committed with her revocation")
+	}
+
+	testsupport.RequireNoError(t, c.Replicas[0].Stop())
+	testsupport.RequireNoError(t, c.Replicas[0].Start())
+	c.ExecPrimary(t, "INSERT INTO note VALUES (4)")
+	pgtest.WaitUntil(t, "the restarted replica applies", func() bool { return c.GetReplicaStatus(t, 0).RelayAddress != "" })
+	store = c.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the store has the last commit", func() bool { return pgtest.QueryValue[int](t, store, "SELECT count(*) FROM note") == 4 })
+	if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "2" {
+		t.Fatal("after a restart, alice has read the row that committed with her revocation")
 	}
 	pgtest.Exec(t, blocker, "ROLLBACK")
 	checkNoLeak(t, c, countSalaries)

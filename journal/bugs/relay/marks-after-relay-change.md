@@ -13,4 +13,5 @@ It was found by reading, and `TestRowsFollowTheAuditAfterARelayChange` provoked 
 
 A replica that is far behind then keeps its snapshot during the whole catch-up, which holds back the store's vacuum. So it withdraws that snapshot after a minute.
 
-The suspension is not durable. A replica that restarts within it publishes the position that its store has.
+The suspension was not durable at first, so a restart within it published the position that the store had. `log-change.json` now restores it.
+A clone does not get that file. By reading, one that ends while its peer is between such a mark and its capture publishes that position.
