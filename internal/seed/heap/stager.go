@@ -28,18 +28,20 @@ const (
 )
 
 // stagingSQL returns the statements that create stagingTable for table $1, or no row if the table is unsupported. A dropped or virtual
-// column is null in each row. Only generated columns have type modifiers, which COPY would apply to values that the source has stored without them.
+// column is null in each row. COPY would apply type modifiers to values that the source has stored without them, so only generated columns
+// keep theirs. The others are removed after the expressions are parsed, which would otherwise get a cast to their column's modifier.
 const stagingSQL = `
 SELECT format('CREATE TABLE ` + stagingTable + ` (%s) USING heap WITH (%s) ON COMMIT DELETE ROWS;', concat_ws(', ', (
 		SELECT string_agg(CASE WHEN attisdropped OR attgenerated = 'v' THEN format('%I integer', attname) ELSE concat_ws(' ',
-			quote_ident(attname), format_type(atttypid, CASE attgenerated WHEN 's' THEN atttypmod ELSE -1 END),
+			quote_ident(attname), format_type(atttypid, atttypmod),
 			'COLLATE ' || nullif(attcollation, 0)::regcollation::text, CASE WHEN attnotnull THEN 'NOT NULL' END,
 			(SELECT format('GENERATED ALWAYS AS (%s) STORED', pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE (adrelid, adnum, attgenerated) = (attrelid, attnum, 's')))
 			END, ', ' ORDER BY attnum)
 		FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0), 'CHECK (' || pg_get_partition_constraintdef(c.oid) || ')'),
 	array_to_string(ARRAY['autovacuum_enabled=off'] || ARRAY(SELECT o FROM unnest(reloptions) o WHERE o ~ '^(fillfactor|toast_tuple_target)=\d+$'), ', '))
 	|| format('UPDATE pg_attribute s SET attstorage = t.attstorage, attcompression = t.attcompression FROM pg_attribute t
-		WHERE s.attrelid = %L::regclass AND t.attrelid = %s AND s.attnum = t.attnum AND (s.attlen, t.attlen) = (-1, -1);', '` + stagingTable + `', c.oid)
+		WHERE s.attrelid = %1$L::regclass AND t.attrelid = %2$s AND s.attnum = t.attnum AND (s.attlen, t.attlen) = (-1, -1);
+		UPDATE pg_attribute SET atttypmod = -1 WHERE attrelid = %1$L::regclass AND atttypmod >= 0 AND attgenerated <> ''s'';', '` + stagingTable + `', c.oid)
 FROM pg_class c WHERE oid = $1 AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
 	AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid)
 	AND NOT EXISTS (SELECT FROM pg_attrdef WHERE adrelid = c.oid AND strpos(adbin::text, ':varattno -') > 0)`

@@ -164,6 +164,7 @@ func TestWriter(t *testing.T) {
 
 	run("unsupported tables", func(f fixture) {
 		pgtest.Exec(f, conn, "CREATE TABLE located (id int, home oid GENERATED ALWAYS AS (tableoid) STORED); CREATE TABLE narrow (code varchar(3)); CREATE TABLE indexed (id int PRIMARY KEY)")
+		pgtest.Exec(f, conn, "UPDATE pg_attribute SET atttypmod = -1 WHERE attrelid = 'narrow'::regclass")
 		if err := f.copyQueries(f.openWriter("indexed"), "", "SELECT 1"); !errors.Is(err, ErrUnsupported) {
 			f.Errorf("a table with an index gave %v", err)
 		}
