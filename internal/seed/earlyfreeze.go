@@ -26,7 +26,9 @@ func (l *loader) startEarlyFreeze(ctx context.Context, loads []*tableLoad) (stop
 	ctx, cancel := context.WithCancel(ctx)
 	remainingCounts := make(map[*tableLoad]int64, len(loads))
 	for _, table := range loads {
-		remainingCounts[table] = table.remainingRanges.Load()
+		if !l.keepsOlderSnapshots(table) { // Each vacuum would read the deleted rows again, and could wait for their readers.
+			remainingCounts[table] = table.remainingRanges.Load()
+		}
 	}
 	var running sync.WaitGroup
 	running.Go(func() {

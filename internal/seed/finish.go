@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/notify"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 )
@@ -39,7 +42,7 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	for _, table := range tables {
 		group.Go(func() (err error) {
 			if table.hasRows() {
-				err = l.ignoreSchemaChange(pool.execute(ctx, "VACUUM (FREEZE, TRUNCATE false) "+table.QualifiedName()))
+				err = l.ignoreSchemaChange(l.freezeTable(ctx, pool, table))
 				l.config.Progress.addWork(table.getStepWork())
 			}
 			if err == nil && !table.isChanged.Load() {
@@ -49,6 +52,36 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 		})
 	}
 	return group.Wait()
+}
+
+// pinCheckPeriod bounds the time for which a reader delays the end of a copy.
+const pinCheckPeriod = 100 * time.Millisecond
+
+// freezeTable leaves a table to autovacuum if a reader of its old rows pins a page, as an open cursor does. lock_timeout does not cover that wait.
+func (l *loader) freezeTable(ctx context.Context, pool *storePool, table *tableLoad) error {
+	statement := "VACUUM (FREEZE, TRUNCATE false) " + table.QualifiedName()
+	if !l.keepsOlderSnapshots(table) {
+		return pool.execute(ctx, statement)
+	}
+	return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
+		monitorCtx, cancel := context.WithCancel(ctx)
+		var monitor sync.WaitGroup
+		defer monitor.Wait()
+		defer cancel()
+		pid := store.PgConn().PID()
+		monitor.Go(func() {
+			for notify.Sleep(monitorCtx, pinCheckPeriod) {
+				// The next period repeats a failed check.
+				_ = pool.execute(ctx, fmt.Sprintf("SELECT pg_cancel_backend(%d) FROM pg_stat_activity WHERE %[1]d IN (pid, leader_pid) AND wait_event = 'BufferPin'", pid))
+			}
+		})
+		const queryCanceled = "57014"
+		_, err := store.Exec(ctx, statement)
+		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && serverError.Code == queryCanceled {
+			return nil
+		}
+		return err
+	})
 }
 
 // indexTables returns the tables that it has received.

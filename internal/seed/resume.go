@@ -149,6 +149,11 @@ func (l *loader) setStorageOptions(ctx context.Context, target copyTarget, table
 	return l.config.PrepareTable(ctx, target.conn, target.Table, table.Statistics)
 }
 
+// keepsOlderSnapshots reports whether clients can read the table's old rows during its copy.
+func (l *loader) keepsOlderSnapshots(table *tableLoad) bool {
+	return l.isLive && table.Cause.KeepsOlderSnapshots()
+}
+
 // startTable discards all that has been copied.
 func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLoad, mayHaveRows bool) error {
 	table.position, table.copiedBlocks, table.isRecordedByRange = l.snapshot.Position, nil, l.isLive && table.sourceVersion != ""
@@ -156,7 +161,7 @@ func (l *loader) startTable(ctx context.Context, store *pgx.Conn, table *tableLo
 	table.generatedSum.Store(0)
 	table.fieldSum.Store(0)
 	err := l.writeTable(ctx, store, table.Table, func(target copyTarget) error {
-		keepsOlderSnapshots := l.isLive && table.Cause.KeepsOlderSnapshots()
+		keepsOlderSnapshots := l.keepsOlderSnapshots(table)
 		if keepsOlderSnapshots {
 			// The lock waits for the last write of an abandoned copy, but for no reader.
 			if _, err := target.conn.Exec(ctx, fmt.Sprintf("LOCK ONLY %[1]s IN EXCLUSIVE MODE; DELETE FROM ONLY %[1]s", target.QualifiedName())); err != nil {

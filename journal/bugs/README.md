@@ -407,6 +407,7 @@
 - [resync failed while the replica built an index of its table](seeding/resync-beside-index-build.md)
 - [A restart lost a requested resync](seeding/resync-lost-in-memory.md)
 - [resync of several tables failed beside any partition](seeding/resync-of-several-tables.md)
+- [A page writer rounded a generated column](seeding/rounded-generated-column.md)
 - [One slow connection made a seed start over](seeding/seed-after-connect-timeout.md)
 - [A seed made a migration the victim of a deadlock](seeding/seed-deadlocks-migration.md)
 - [A seed from a peer of a newer version lost views](seeding/seed-from-newer-peer.md)
@@ -419,6 +420,7 @@
 - [A table stayed refused after TRUNCATE had removed the rejected row](seeding/truncate-of-refused-table.md)
 - [One table that the primary would not read failed every seed](seeding/unreadable-table.md)
 - [One value that the store cannot receive stopped the whole replica](seeding/unreceivable-values.md)
+- [A client's cursor kept a refreshed view unavailable](seeding/vacuum-behind-cursor.md)
 - [verify waited for an engine that had ended](seeding/verify-after-apply-restart.md)
 - [verify reported an equal view with an array of arrays](seeding/verify-array-of-arrays.md)
 - [verify missed the options of a membership](seeding/verify-membership-options.md)
