@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/storefiles/image"
@@ -106,4 +107,27 @@ func FuzzDecompressBlock(f *testing.F) {
 			t.Error("the block was written beyond its size")
 		}
 	})
+}
+
+func TestDamagedCompressedBlockIsRefused(t *testing.T) {
+	t.Parallel()
+	encoder, err := getEncoder()
+	testsupport.RequireNoError(t, err)
+	content := bytes.Repeat([]byte("a block of a clone "), 1000)
+	frame := encoder.EncodeAll(content, nil)
+	inputs := [][]byte{append(bytes.Clone(frame), frame...), encoder.EncodeAll(content[1:], nil), encoder.EncodeAll(make([]byte, 8*blockBytes), nil)}
+	for index := 1; index < len(frame); index++ {
+		changed := bytes.Clone(frame)
+		changed[index] ^= 0x41
+		inputs = append(inputs, frame[:index], changed)
+	}
+	for _, input := range inputs {
+		sourceConn, receiverConn := net.Pipe()
+		go func() { _, _ = sourceConn.Write(input); _ = sourceConn.Close() }()
+		received := make([]byte, len(content))
+		err := newLink(receiverConn).receiveBlock(received, response{Hash: xxh3.Hash128(content), CompressedBytes: len(input)}, time.Now())
+		if _ = receiverConn.Close(); err == nil && !bytes.Equal(received, content) || err != nil && asRefusal(err).Code != refusedForNow {
+			t.Errorf("the frame %.40x gave other content, or a final refusal (%v)", input, err)
+		}
+	}
 }
