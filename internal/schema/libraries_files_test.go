@@ -55,8 +55,12 @@ func TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate(t *testing.T) {
 	checkResult("in a session that precedes the update", errUpdatedLibrary)
 
 	role = "unprivileged"
-	_ = comparer.primary.Close(t.Context())
+	pgtest.Exec(t, store, "SELECT pg_terminate_backend($1, 60000)", comparer.primary.PgConn().PID())
 	if err := check(); !pgclient.IsDefinitionFailure(err) {
 		t.Errorf("without privileges the result is %v, expected a failure of the table", err)
 	}
+	pgtest.Exec(t, store, `GRANT pg_read_server_files, pg_read_all_stats TO unprivileged;
+		GRANT EXECUTE ON FUNCTION pg_stat_file(text, boolean), pg_ls_dir(text, boolean, boolean) TO unprivileged;
+		UPDATE slipstream.progress SET position = 'FFFF/0'`)
+	checkResult("with the documented privileges", nil)
 }
