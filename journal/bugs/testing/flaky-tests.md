@@ -32,3 +32,6 @@ meets `max_staleness = 0`, so the answer was right. The test now stops the heart
 A child process that another test forked meanwhile held a copy of that listener until its exec. A server starts milliseconds later and had never noticed; this test listened again at once.
 `TestAllocatedPortIsFreeWhileProcessesStart` failed 20 of 20 runs with that probe. The probe now binds without listening, which conflicts with no later `SO_REUSEADDR` socket, and the test passed 100 of 100.
 The episode's own listener, from before the allocator's reservations, is deleted. The first guess, another package's test taking the port, was wrong: the reservation excludes that.
+
+**Three tests of the WAL decoder** lost their replication connections in the same second. All three servers' logs had the same gap of 22 s, although one of the tests took 3 s by the monotonic clock:
+the virtual machine had been paused, and `wal_sender_timeout` goes by the wall clock. A relay reconnects after that; these tests treat the end of a source as a failure, and are unchanged.
