@@ -47,6 +47,8 @@ type ClientConfig struct {
 	// OnLogChange, if set, receives the position of the first commit or heartbeat of a pgoutput log that can be another than that of the
 	// previous commit, before a Subscription queues it. The Subscription waits for it.
 	OnLogChange func(change.Position)
+	// IsLogUnknown makes the first connection count as such a change, even with one address.
+	IsLogUnknown bool
 	// OnLineage, if set, receives a lineage that contains the subscriber's position, before any record of a new timeline. It must not block.
 	OnLineage func(change.Lineage)
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at

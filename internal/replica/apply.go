@@ -84,7 +84,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
 	s.historyTracker.noteStart(start.History, s.getSeedStatePath())
 	relayConfig.OnLineage, relayConfig.OnLogChange = s.historyTracker.setLineage, s.recordLogChange
-	s.restoreLogChange()
+	relayConfig.IsLogUnknown = s.restoreLogChange()
 	// No later record corrects a definition that the seed has read and a failover has lost.
 	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)

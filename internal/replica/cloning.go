@@ -215,7 +215,7 @@ func (s *supervisor) startClone(ctx context.Context, receiver *clone.Receiver, s
 				return err
 			}
 			decision, err := store.ReadProgress(ctx, conn)
-			result.History, result.Position = decision.History, decision.Position
+			result.History, result.Position, result.IsFromPeer = decision.History, decision.Position, true
 			if err = errors.Join(err, source.CheckLibraries(libraries)); err != nil {
 				return err
 			}

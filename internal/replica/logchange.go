@@ -31,14 +31,15 @@ func (n *node) recordLogChange(position change.Position) {
 	}
 }
 
-// restoreLogChange precedes the first snapshot of a recovered store. A damaged file suspends from position 0.
-func (n *node) restoreLogChange() {
+// restoreLogChange precedes the first snapshot of a recovered store, and reports whether the file exists. A damaged file suspends from position 0.
+func (n *node) restoreLogChange() bool {
 	n.logChange.mutex.Lock()
 	defer n.logChange.mutex.Unlock()
 	_, err := os.Stat(n.getLogChangePath())
 	if n.logChange.exists = err == nil; n.logChange.exists {
 		n.publisher.SuspendFrom(datadir.ReadHint[change.Position](n.getLogChangePath()))
 	}
+	return n.logChange.exists
 }
 
 func (n *node) removeLogChange(durable change.Position) {

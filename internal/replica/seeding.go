@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply/commit"
+	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/datadir"
 	"slipstream/internal/pgclient"
@@ -162,6 +163,12 @@ func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 	}
 	if err := s.removeStateFiles(s.getDivergencePath()); err != nil {
 		return err
+	}
+	// A peer can have followed another relay, and a clone can have commits that its peer has not published.
+	if result.IsFromPeer {
+		if err := datadir.WriteJSON(s.getLogChangePath(), change.Position(0)); err != nil {
+			return err
+		}
 	}
 	return datadir.WriteJSON(s.getSeedStatePath(), seedState{
 		Database: datadir.RawString(result.Database), BinDirectory: s.server.Installation().BinDirectory, DescriptionEnd: result.DescriptionEnd,

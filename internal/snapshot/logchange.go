@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	logChangeReason = "the replica has changed to another pgoutput log, and publishes again once it has caught up"
+	logChangeReason      = "the replica has changed to another pgoutput log, and publishes again once it has caught up"
+	firstHeartbeatReason = "the replica publishes its first snapshot once it has caught up with a heartbeat"
 	// logChangeTimeout bounds the time for which the newest snapshot holds back the store's vacuum during that catch-up.
 	logChangeTimeout = time.Minute
 )
@@ -30,6 +31,10 @@ func (p *Publisher) SuspendFrom(position change.Position) {
 		position = min(position, p.logChange.firstPosition)
 	}
 	p.logChange = logChange{suspension: suspension{startedAt: Now()}, firstPosition: position}
+	if next := *p.state.Load(); next.snapshot == nil && position == 0 {
+		next.reason = firstHeartbeatReason
+		p.replaceState(next)
+	}
 	p.demandHeartbeat()
 }
 

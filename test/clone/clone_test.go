@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
@@ -109,6 +111,35 @@ func (c *testCluster) waitForCrash(node *cluster.Node, point crashpoint.Point) {
 
 func formatCrashPoint(point crashpoint.Point) []string {
 	return []string{"SLIPSTREAM_CRASH_POINT=" + string(point)}
+}
+
+// The peer may have withheld the clone's last commits, until the capture that precedes a heartbeat.
+func TestCloneIsPublishedOnlyAfterAHeartbeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{Source: "pgoutput"}, nil)
+	c.stopWrites()
+	node := c.addReplica(func(node *cluster.NodeConfig) { node.Environment = formatCrashPoint(crashpoint.AfterCloneRecovery) })
+	c.waitForCrash(node, crashpoint.AfterCloneRecovery)
+	blocker := c.ConnectPrimary(t)
+	pgtest.Exec(t, blocker, "BEGIN; SELECT FROM slipstream.capture_state FOR UPDATE") // It delays the audit, and so heartbeats.
+	c.ExecPrimary(t, "UPDATE pg_class SET relacl = '{}' WHERE relname = 'secret'")
+	node.Environment = nil
+	testsupport.RequireNoError(t, errors.Join(node.KillStore(), node.Start()))
+	pgtest.WaitUntil(t, "the clone applies", func() bool { return strings.Contains(readLog(node), "msg=applying") })
+	c.requireClone(node)
+	c.ExecPrimary(t, "INSERT INTO bulk VALUES (1)")
+	store := c.ConnectStore(t, 1)
+	pgtest.WaitUntil(t, "the store has the row", func() bool { return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (TABLE bulk)") })
+	reader, err := pgx.Connect(t.Context(), node.DSN())
+	if err == nil {
+		defer reader.Close(context.Background())
+		_, err = reader.Exec(t.Context(), "SET slipstream.max_staleness = 'off'; TABLE secret")
+	}
+	if pgtest.GetSQLState(err) != "57P03" {
+		t.Errorf("a read before the first heartbeat returned error %v, expected 57P03", err)
+	}
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	c.CompareTables(t)
 }
 
 // The peer has an index of its own, and prepared work of a transaction that commits after the clone.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -144,6 +145,12 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			checkRefused(t, late, "TABLE pg_inherits", "concurrently detached partition")
 			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
 			checkRefused(t, late, "SELECT relpartbound FROM pg_class", "concurrently detached partition")
+			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
+			var boundErr error
+			if pgtest.QueryValue[bool](t, late, "SELECT to_jsonb(c) ->> ('relpart' || 'bound') IS NOT NULL FROM (SELECT * FROM pg_class WHERE relname = 'scan_2') c") {
+				boundErr = errors.New("scan_2 has a partition bound")
+			}
+			testsupport.ExpectKnownIssue(t, "A detached partition keeps its bound in `pg_class`", "has a partition bound", boundErr)
 			pgtest.Exec(t, primary, command)
 			c.WaitUntilCaughtUp(t)
 			checkRefused(t, holding, onlineSummarySQL, "40001")

@@ -14,4 +14,5 @@ It was found by reading, and `TestRowsFollowTheAuditAfterARelayChange` provoked 
 A replica that is far behind then keeps its snapshot during the whole catch-up, which holds back the store's vacuum. So it withdraws that snapshot after a minute.
 
 The suspension was not durable at first, so a restart within it published the position that the store had. `log-change.json` now restores it.
-A clone does not get that file. By reading, one that ends while its peer is between such a mark and its capture publishes that position.
+A clone did not get that file, so one that ended while its peer was between such a mark and its capture published that position.
+Sending the file with the clone would miss a peer that follows another relay than the new replica. So every seed from a peer writes it, with position 0, and its first connection counts as a change of log.
