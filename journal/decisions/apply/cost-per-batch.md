@@ -76,3 +76,11 @@ its backend 170 to 260, and the exporter 160. An idle replica commits 140 times 
 `rawsocket` at first never read its epoll instances, because Linux notifies the outer one of every event. gVisor's source notifies it only when an entry joins the ready list,
 so a connection's second wait would never end there. This was found by reading and has not run on gVisor. A wait now empties that list first.
 A round trip over a Unix socket took 8.2, 9.7 and 11.7 µs before, and 10.5, 14.7 and 9.9 µs afterwards, alternating on a busy machine.
+
+## Twelve replicas gained no CPU time
+
+`bench full` against bbbd2b3, three alternating runs on a host that withheld 0.7 to 1.8 cores: p99 686, 549 and 568 ms against 589, 1,180 and 692, and 1.92 cores a replica against 1.86 to 1.90.
+This build held 40,000 bookings/s in all three, and bbbd2b3 in one. The ranges overlap, so no gain is shown. Under CPU pressure the old code already used few connections and long batches.
+
+In the second half of the rebill the machine's time went to the stores' apply sessions (38%), readers and their parallel workers (21%), the primary (16%), the replicas' Go code (14%) and base images (2 to 5%).
+The top functions were buffer lookups and `XidInMVCCSnapshot`, with 4% each: an open rebill keeps the stores from pruning the customers' versions. The goal of 1.2 cores needs less work in the stores, not in Go.
