@@ -36,3 +36,6 @@ The episode's own listener, from before the allocator's reservations, is deleted
 **Three tests of the WAL decoder** lost their replication connections in the same second. All three servers' logs had the same gap of 22 s, although one of the tests took 3 s by the monotonic clock:
 the virtual machine had been paused, and `wal_sender_timeout` goes by the wall clock. A relay reconnects after that; these tests treat the end of a source as a failure, and are unchanged.
 Another such pause failed `TestDeferredSchemaChanges`: the relay's reconnection ended the deferral, as a change of log does, and the leader then waited for the queue that the test was holding.
+
+**`TestReadsContinueDuringRoleChanges`** timed out on a slow host. Its writers outpace a busy replica, and kept running through three reads, so each read's wait multiplied the next one's backlog.
+Each read now has its own uninterrupted series, with the same 200 changes and timeout. Side by side under load, the wal cases took 19 to 28 s with the previous build and 11 to 47 s with this one, so a slower apply of role changes is neither shown nor excluded.
