@@ -85,9 +85,10 @@ func TestIndexBuildDoesNotStallApply(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t SELECT n, n FROM generate_series(1, 50000) n"})
 	oldReader, reader := connectReplica(t, c), connectReplica(t, c)
 	pgtest.Exec(t, oldReader, "BEGIN; SELECT count(*) FROM t")
+	pgtest.Exec(t, c.ConnectStore(t, 0), "BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
 	c.ExecPrimary(t, "CREATE INDEX CONCURRENTLY by_a ON t (a)")
 
-	// The build waits for oldReader. Rows keep arriving, and the reader is not ended.
+	// The build waits for that lock. Rows keep arriving, and the reader is not ended.
 	waitForReplica(t, reader, "SELECT EXISTS (SELECT FROM pg_indexes WHERE indexname LIKE 'slipstream_build%')")
 	c.ExecPrimary(t, "UPDATE t SET a = 0 WHERE id <= 10")
 	waitForReplica(t, reader, "SELECT count(*) = 10 FROM t WHERE a = 0")

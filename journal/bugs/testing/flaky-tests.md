@@ -39,3 +39,5 @@ Another such pause failed `TestDeferredSchemaChanges`: the relay's reconnection 
 
 **`TestReadsContinueDuringRoleChanges`** timed out on a slow host. Its writers outpace a busy replica, and kept running through three reads, so each read's wait multiplied the next one's backlog.
 Each read now has its own uninterrupted series, with the same 200 changes and timeout. Side by side under load, the wal cases took 19 to 28 s with the previous build and 11 to 47 s with this one, so a slower apply of role changes is neither shown nor excluded.
+
+**`TestIndexBuildDoesNotStallApply`** waited to see a build that an old reader held. Builds no longer wait for readers, so it passed only by catching one of 66 ms. A writer's lock now holds the build.
