@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newDemoCommand(), newBenchCommand(), newClientsCommand(), newChaosCommand())
+	root.AddCommand(newDemoCommand(), newBenchCommand(), newClientsCommand(), newTraceCommand(), newChaosCommand())
 	return root
 }
 
