@@ -36,3 +36,13 @@ Each lane starts at another table, so that the lanes do not append to the same p
   and a replica then needed 61 s to recover. Now only that table's rows are serial, and the worst recovery was 37 s.
 - Eight workers for a stream instead of four: 595,000 against 583,000 rows/s, for 30% more CPU.
 - A replica's slow batches were first blamed on the code when the cause was the machine. Check the steal time (`vmstat`) before reading a latency.
+
+## Resulting rules and constants
+
+The **dispatcher** reads the log and queues its commits. The **leader** commits them in order. It merges all queued small transactions into one net change per key and writes
+them with set-based statements on one connection. From 2,000 rows on (`--parallel-batch-rows`) it uses up to eight, none of which waits for the disk. Inserts then go to up to four of them by table, and commit first.
+The others each take a consecutive *slice* of the batch and commit in turn; only rows that an earlier slice also writes wait for it. A heavy batch or commit is partitioned by key among up to 16 instead.
+Batches start at most every 5 ms on average. As the idle share of the machine's CPU time falls from 35% to 15%, that interval grows to 20 ms and batches use fewer connections, which costs less CPU time.
+
+Work is divided by *weight*: the measured time per row of each table and kind of change. A few rows with a slow index or large values therefore get many connections too.
+A batch ends at about 1 s of work, or at 320 rows whose cost has not been measured.

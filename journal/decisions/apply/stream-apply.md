@@ -103,3 +103,20 @@ Those two lags are from a machine with a load average of 50 to 90 on 32 cores, a
 - A permutation of many keys with out-of-line values. Those rows are pending, one statement each. If they are many, [only their table waits](shadow-tables.md).
 - A transaction that replaces keys by equal ones that differ in more than case and trailing spaces, or after it has written them in its first chunks. It restarts at that table's first change, with one worker for the table.
   If such a replacement meets a pending key, the table is copied. A test showed that the first version seeded again.
+
+## Resulting rules and constants
+
+The dispatcher appends a stream's chunks to a queue that spills to disk and so never blocks. **Workers** apply the stream while it is open, and while earlier ones commit.
+When its own commit arrives, only the last chunks are left. A stream starts with one worker, whose commit waits for no disk. It gets up to 16, without repeating any work,
+when that worker falls behind or after `--parallel-rows` changes. A smaller stream that no worker has begun by its commit, as in a backlog, joins a batch instead. Each chunk is *routed* once:
+
+| Change in an open transaction | Treatment |
+|---|---|
+| A row, also one that the transaction has written before | The worker of its key applies it. |
+| A key change that keeps an out-of-line value | The new key joins the worker of the old one. If another worker may have written the new key, both keys become pending. |
+| DDL or `TRUNCATE` | It is *pending*: it runs at the commit, after the workers' rows and before the snapshot is published. The workers continue. |
+| A row of a table that the transaction has created, truncated or rewritten | The worker of its key writes it to a shadow table, whose files the real one receives after the pending DDL. |
+| A later row of a table whose columns or key the transaction has changed | Pending |
+
+The work at a commit is bounded. If a table has many pending or still unapplied rows, or needs a new key index, the commit marks it as unavailable, and it catches up on a second engine,
+as after a table copy. The commit records which of its changes the table lacks, so the catch-up resumes after a restart. `ATTACH PARTITION` scans nothing, and large dropped files are removed in the background.

@@ -173,3 +173,18 @@ The longest stall in seconds after a ptrace stop of a running `UPDATE` near the 
 
 At first any conflict with a segment made its worker start again, which gave the 22.6 s. Now the table's later rows become pending while at most a quarter as many changes follow the conflict as precede it.
 Beyond 32,768 pending rows that table catches up alone, so the 3.2 s apply to the other tables. Its own delay was not measured. None of these hangs blocked a second worker.
+
+## Resulting rules and constants
+
+A crash of the store discards open transactions. So 0.5 s before the watchdog restarts the store or apply, each worker of a large stream ends its transaction with `PREPARE TRANSACTION`,
+as a *segment*. All workers also do so at intervals, at the same change.
+
+The replica's process keeps the stream's chunks across the restart, and compares them with the relay's replay. It applies only what no segment holds, and divides
+a lost worker's keys among further workers. A new process finds the segments of the intervals in a manifest, and keeps them if the replay has the same checksum.
+
+| Event | Effect |
+|---|---|
+| A savepoint rollback or an abort reaches a segment | That segment and the later ones of its keys are rolled back. |
+| The stream changes a row of a segment | The table's later rows become pending. If more than a quarter as many changes follow as precede, the worker rolls back its segments and starts again instead. |
+| A segment blocks committed work | The segments of all open streams are rolled back, because PostgreSQL does not name the holder. |
+| There are twice as many segments as `--max-workers` | Only committed streams prepare further ones. |

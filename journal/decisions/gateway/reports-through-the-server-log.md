@@ -55,3 +55,8 @@ definitions have changed, or if the session has planned something that a trace c
   After a failed write, each session's next statement fails. Root without `CAP_SYS_RESOURCE` cannot set the limit of another account's process, and has no bound.
   `F_SEAL_GROW` forbids every append. A pipe interleaves records above 4 KiB and makes backends wait for the reader. A ring would need the shared file offset, whose lock every session would take.
 - Lines of the last 50 ms before the replica is killed, and those of the store's shutdown after it, do not reach `postgres.log`.
+
+## Resulting rules and constants
+
+The store reports refusals, calls of `set_config` and query trees through its server log, which no exception handler or session setting can
+suppress. That log is a file in memory, and the gateway reads it before it relays a result. Only the other records go to `postgres.log`.

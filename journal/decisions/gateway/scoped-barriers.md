@@ -24,3 +24,12 @@ Schema renames, casts, operators, enum labels, extensions and text search keep t
 
 A read once failed with `XX000` about a second after a change of its table's owner, and a differential episode seeded again on "cache lookup failed for statistics object". `DROP STATISTICS` takes no lock that a planner
 waits for, and a loop of it reproduces that error in reads. An exclusive lock would never be granted on a busy table. So the gateway repeats such a first query and otherwise reports `40001`, and apply resumes without a seed.
+
+## Resulting rules and constants
+
+| Changed object | Mechanism |
+|---|---|
+| A table | Apply waits only for the holders of its lock, whose transactions the gateway ends. It leaves a *guard*: a statistics expression that the planner evaluates, and that fails under an older snapshot. |
+| A partition that is detached concurrently, or a view that is refreshed so | The link or the old rows stay for older snapshots. A session discards its cached plans when it moves across such a change. |
+| A view or function | Before each result, the gateway checks whether the transaction's queries can reach the name. For computed SQL, the store logs the query trees. |
+| Anything else | A global barrier ends all older transactions and holds new ones. |

@@ -39,3 +39,9 @@ In one fault run with table rewrites (seed 4101: 8,000 bookings/s, eight 1M-row 
 A seed from the primary and `verify` still use a slot. They need all tables at one position, and a busy database has no moment without a commit in progress. A seed could leave the busy
 tables to later copies, but those would wait for a slot in turn. Only transaction IDs in the log would remove that wait.
 [Later](lost-disk.md), IDs in the relay's memory did.
+
+## Resulting rules and constants
+
+A replica copies the tables in parallel from a snapshot with a known position: a peer replica's published snapshot if there
+is one, or else one of the primary: a temporary slot's, or an ordinary one in which a relay finds a prefix of the commit order. The relay retains its log meanwhile. A single table can also be copied from an
+ordinary snapshot if the primary's locks and the log prove that no commit on that table overlapped it. It catches up separately, and then joins the leader.

@@ -22,3 +22,9 @@ idle tail emitted: emitting a small one would occupy replica workers for every s
 
 Provisional timings, one run on a shared machine, 84-byte tuples, a sink that discards: 36 ns a change in a large transaction,
 144 ns for a transaction of three changes, no allocation.
+
+## Resulting rules and constants
+
+A small transaction is one record. A large one, one that has been writing for 0.3 s, or one with a row of 2 MiB is a *stream*: its chunks are logged while it is still open, followed
+by a commit or an abort. A savepoint rollback voids a range of a stream's changes. Schema changes and heartbeats travel as
+rows of tables that only Slipstream's role can write, so they have a position like any other commit.

@@ -80,3 +80,7 @@ The list of indexes is up to 10 s old. Without a dropped index each search read 
 | The entries of an update whose page is full | The prefetch cannot see a page's free space. |
 
 One transaction of 200,000 scattered rows took 28 s at 125 MiB/s and read the whole table, although its pages are 40% of that. The device's read-ahead was 8 MB. That is unchanged.
+
+## Resulting rules and constants
+
+While a connection waits for a disk read, up to 16 others look up its remaining keys, and the new values in the table's other B-trees, which loads their pages.

@@ -54,3 +54,13 @@ Uncached pages are read at up to 4 MiB/s, or 36 MiB/s with new ones. The effect 
 
 `TestFileGuard` runs 13 harmless and 10 damaging histories with a crash, with a shutdown and on a running server. `TestFileGuardAcceptsConcurrentMaintenance` runs `COPY`, `VACUUM`,
 `TRUNCATE`, `VACUUM FULL`, `REINDEX CONCURRENTLY`, checkpoints and crashes beside the guard; `-guard-stress` sets its duration.
+
+## Resulting rules and constants
+
+| Damage | Detected | Not detected |
+|---|---|---|
+| A page that fails its checksum | When it is read; that read fails. | |
+| A file truncated or removed while the store is down | Before the first read. | Growth of the last 2 s before the stop. After a crash, growth just before the last checkpoint began: 2 s of it, or up to an eighth of the growth since the checkpoint before. |
+| A file truncated or removed while the store runs | Within 2 s. If the store writes the file's last page first, the gap counts as zeroed pages. | Growth of the last 2 s. |
+| A lost file of `pg_twophase`, or a removed, truncated or altered one of `pg_xact` | Before the first read. For `pg_xact` also within 2 s while the store runs. | Altered statuses of transactions since the last checkpoint, if the file keeps its size. Damage to `pg_multixact`. |
+| A zeroed page of a table or B-tree index | Within one scrub pass: 2 s plus 256 s per GiB, and at most 12 h if a tenth of the disk's time suffices for that while the replica is fresh. A pass continues after a restart. | A page that is zeroed before the scrub first reads it (after the seed or the checkpoint that wrote it; at up to 32 MiB/s, or the whole store in 3 h), or that the store reuses or truncates before the scrub returns. |

@@ -93,3 +93,38 @@ A 5M-row rebill through a 256 KiB queue, with SIGKILL of the replica at 80% whil
 `TestShortRelationFileCausesASeed` failed once on PostgreSQL 18: a truncated table was served. The shutdown checkpoint had recycled the WAL
 that the size guard reads, and its fallback, `relpages`, dated from the seed. The store now keeps a segment (`wal_keep_size`), and records the sizes
 twice at a shutdown so that one segment suffices. The test now switches WAL segments before the stop.
+
+## What the checker judges
+
+| | Promise | A recorded run violates it if |
+|---|---|---|
+| P1 Prefix | A replica shows the primary's state after some prefix of its commit order, definitions included. | A table or view in any read differs from the primary's at the position that the read reported, or a read finds no such table, column or function. |
+| P2 Durability | A position reported as durable survives a crash or power loss. No commit is skipped or applied twice. | `durable_lsn` decreases, a read after a restart lacks it, or a replica seeds again although no fault destroyed its own data, the primary's or that of its reachable relays. |
+| P3 Liveness | A stall of apply is resolved within 10 s, also in a recovery. Lag is under 2 s within 60 s after a fault heals. | Either bound is exceeded, a table is unreadable for 60 s, the watchdog fires without a fault, or a process exits by itself. |
+| P4 Freshness | A replica may refuse a read, but never serves stale data as fresh. | A read lacks a commit that was acknowledged more than `max_staleness` before it began, or the write behind its `min_lsn`. |
+| P5 Safe primary | Slipstream makes no write fail. No reader or slow replica holds back vacuum or WAL. | A write fails other than by its own conflict, Slipstream is a synchronous standby, a snapshot outlives 10 s outside a fault or a copy, or a healthy relay's slot does not advance. |
+
+A router adds two promises, and its reads must meet P1 and P4 too.
+
+| | Promise | A recorded run violates it if |
+|---|---|---|
+| R1 Routing | A read that another replica can answer does not fail because one replica does. A session's reads never go backwards, and include its writes. | A single statement fails while some replica and the router are free of faults, a session's position decreases, it misses its own write, or it continues after a lost commit. |
+| R2 Sessions | No write runs twice, and no client sees another's settings. | The primary has a routed row twice or after an error, or a session finds another value than its own in a custom parameter. |
+
+- **Load.** About 250 commits a second: small transactions, streamed ones with savepoint rollbacks and aborts, races for unique keys, key changes of TOASTed rows,
+  a keyless table, and DDL on tables, a view and a function. Six clients read each replica with random demands, through prepared statements and held cursors.
+- **Jobs.** One bulk job after another, alone or several in a transaction: reloads, swaps, new and attached partitions, backfills, rewrites, second passes,
+  staging tables, deletes and type changes during a load, composite keys, keyless `json` rows with a generated column and their new partitions, extension types (with PostGIS and pgvector if the primary has them), refreshes of a materialized view, and 16 medium transactions at once.
+- **Oracle.** The commit records in the WAL, read through a physical slot, give the commit order of each timeline. The checker computes each state from what the clients sent, and shares no code
+  with the product. It rejects the run if its result differs from the primary's final tables.
+
+The full load is 40,000 bookings/s, one 5M-row rebill after another and 25 clients on each replica. Every third rebill has DDL and a second pass, and every fourth rolls back.
+It needs 32 cores and 35 GB of disk for 5 minutes; `--rate` and `--rows` scale it down. Its clients check their own answers for partial bookings and rebills, and the final checksums must be the primary's.
+pgoutput cannot carry this load: `--overloaded` then reports delays without judging them, and checks the rest.
+
+- The 10 s bound while a fault is in force, while a replica seeds or starts a store in memory, and until one of its relays has the next commit again. The 60 s bound covers these.
+  A hang and the kill of a store or backend have no such exception.
+- The time for which a single table catches up, below 60 s. The report gives it as an *outage*.
+- The WAL that a slot retains during a fault of its own relay or of the primary, and until 20 s after that relay's recovery.
+  Otherwise a relay may be 15 s behind, and its slot may retain 45 s of WAL plus that of transactions that were open then: PostgreSQL logs a point to restart from only every 15 s.
+  In every case, also soon after a fault, the limit is 90 s of WAL, or from 30 s before the start of a large transaction that was open 20 s or 90 s earlier.

@@ -361,3 +361,30 @@ Each of their failed reads had a [documented SQLSTATE](../../../docs/reading.md#
 
 The first and last rows are `chaos --full-load` with `--kinds backend-hang` and `'backend-*'`. PostgreSQL is 18, and 15 in the last row.
 [The runs with segments](../apply/stream-segments.md#runs) came later.
+
+## Limits that the runs have shown
+
+- **Only a crash of the store removes a hung backend.** The work that was not saved is then applied again. That is usually one worker's part.
+  It is all of the transaction if the hung process blocks every worker, or if the transaction then writes over a quarter of its saved rows again. A restarted replica applies the unsaved part of the open transactions again.
+  If such a transaction commits first, its large tables are unreadable until they have caught up, which took up to 28 s after a hang.
+- The store's restart depends on the WAL since its last checkpoint, which the replica keeps near 4 s of redo. Setting `max_wal_size` or `checkpoint_timeout` removes that bound.
+  **On a disk too slow for those checkpoints, P3's 10 s do not hold, and its 60 s may not:** at 125 MiB/s and 15,000 random updates a second of an indexed column, the replay after a crash took 14 s, and the replica was fresh after 30 s. At 20,000 that has taken 73 s.
+- A process that hangs during a crash recovery makes the store repeat its redo. The two faults together stalled a replica for 10.9 s.
+- A hang that the kernel does not show as a stop, a trace or a freeze takes 6 s instead of 1 s to resolve, so it can exceed the bound under load. In a seed, a table copy or a background process that nothing waits for, it is not detected. A process that waits for a dead disk is never restarted.
+- A relay whose walsender is stopped on the primary waits for it, because that process keeps the slot. Replicas then use another relay, or refuse reads.
+- The 60 s bound needs spare capacity to catch up with, in the replica, the network and, on pgoutput, the walsender.
+  On a machine whose host took a third of its CPU time, the primary reached 35,000 of 40,000 bookings/s, and **a recovery from a hang took 102 s**.
+  On 8 cores, pgoutput missed it in some runs at 5,000 bookings/s, and in all from 7,500.
+- **On pgoutput, a savepoint rollback that overlaps another session's DDL can delay every replica, without any fault.** The relays decode each open transaction again
+  if the transaction is large enough to be streamed, and then writes a table or type that the DDL changed, or has DDL of its own. They also do so if that DDL created or published a table,
+  and some such transactions that run DDL after the rollback are decoded again without any concurrent DDL.
+  With a 1M-row rebill open, that made replicas refuse reads for 28 s, and a slot's confirmed position fell up to 24 s behind.
+- **On pgoutput, a transaction that writes faster than one walsender decodes makes replicas stale.** With 2,500 bookings/s and 1M-row rebills of 11 to 22 s, the lag exceeded 2 s during five rebills of six, and reached 8 s.
+- If PostgreSQL itself cannot decode a transaction, replicas on pgoutput copy the tables that it wrote. They seed again if the relay cannot read the WAL, or if an error other than `unexpected duplicate for tablespace` and `invalid ordering of speculative insertion changes` precedes the transaction's first published row.
+
+- **After the loss of a disk, recovery can exceed the 60 s bound in three ways.**
+  - A seed takes as long as its data requires: 27 s for 3.9 GB at 40,000 bookings/s, and then the catch-up. A schema change or `TRUNCATE` during a seed from a peer starts it over; after two such failures it uses the primary.
+    With both failures, two replicas that seeded 4 GB at once at the full load **recovered after 80 s**.
+  - A relay reads the open transactions' WAL again: up to 29 s with 5M-row rebills. On pgoutput that was not measured under load.
+  - A relay, or a copy without a peer, still waits for some open transactions, such as those with DDL.
+    A seed also waits for the writer of a table with an enum or composite column, and a table copy for that table's writers.

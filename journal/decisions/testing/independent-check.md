@@ -93,7 +93,7 @@ Each ran on a machine of 8 cores, or of 32 at 40,000 bookings/s. A seed was repe
 | | 13 runs | both | Upgrades | 98 in twelve | **Defect 10** in the other |
 | 3a49959 | 9101 | wal, disk | 40,000/s offered, aimed hangs | 6 | Stalls of 4.7, 5.4, 5.5, 5.6, 8.2 and 8.7 s; **defect 8** |
 | cfe401a | 9101 | wal, disk | 40,000/s, aimed hangs | 9 | Stalls of 2.2, 2.4, 3.3, 3.4, 3.6, 3.9, 4.1, 4.2 and 5.0 s |
-| | 9103, 9202, 9301 to 9308, 5 upgrade runs | both | See [Guarantees](../../../docs/guarantees.md#measured) | 1,365 | |
+| | 9103, 9202, 9301 to 9308, 5 upgrade runs | both | See [below](#the-sixteen-runs-of-cfe401a) | 1,365 | |
 
 Three of the last nine hangs hit the end of the first pass of a rebill with two, and the run ended before that rebill's commit.
 
@@ -102,3 +102,25 @@ Three of the last nine hangs hit the end of the first pass of a rebill with two,
 - At 40,000 bookings/s: pgoutput, promotions, partitions, lost disks and power loss. Jobs with DDL had at most 3M rows.
 - Power loss on the wal source with the last build, and torn blocks.
 - PostgreSQL 14, 16 and 17, and a role that is no superuser.
+
+## The sixteen runs of cfe401a
+
+Sixteen runs of build cfe401a had **1,374 faults and 612,303 checked reads, and violated no promise.** Two runs of slightly earlier builds missed P3's times for reasons that remain: see Limits.
+
+| Source | Store | Bookings/s | Largest job, in rows | Faults | Longest judged stall | Longest recovery |
+|---|---|---|---|---|---|---|
+| wal | disk | 40,000 | 5M | 9 hung backends at the end of a rebill | 5.0 s | 7 s |
+| wal | memory | 40,000 | 3M | 34 kills, crashes, hangs and losses of memory | 1.5 s | 33 s |
+| wal | disk | 5,000 | 700,000 | 106 | 4.8 s | 14 s |
+| pgoutput | disk | 2,500 | 500,000 | 104 | 8.4 s | 29 s |
+| pgoutput | both | 2,500 | 300,000 | 19 power losses | 4.1 s | 11 s |
+| wal | disk | | 2M | 105 | 8.0 s | 41 s |
+| pgoutput | memory | | 500,000 | 111 | 8.2 s | 35 s |
+| both, 4 runs | both | | 40,000 | 831, with 5 switchovers, 5 failovers and following relays | 4.6 s | 40 s |
+| both, 5 runs | both | 8,000 in one | 200,000 | 55, of which 29 upgraded a node from d656498 | 4.4 s | 26 s |
+
+- **Recovery** lasts from the end of a fault until a replica answers a read of every table with lag under 2 s, or a relay has caught up.
+- The first two runs had 3 replicas on an AMD EPYC virtual machine of 32 cores, and PostgreSQL 18. The others had machines of 8 cores, whose speed can vary by a factor of 2, and PostgreSQL 15 or 18.
+- A hang holds a running `UPDATE` in a ptrace stop, on all replicas at once (`--kinds backend-hang-at-commit`). The nine stalls took 2.2 to 5.0 s.
+- A power loss drops a machine's unsynced writes and its store in memory. The table counts the nodes that 7 losses of machines hit.
+- Without a fault, a large table was unreadable for up to 17 s after a job, and for 23 s in a run with upgrades.
