@@ -29,3 +29,13 @@ A capture is one message, because a relay that was paused between its statement 
 
 Encrypting them needs a key that survives a failover and that no logical slot, dump or other role can read. No ordinary table or catalog offers that. So the payload has only the row versions of
 `pg_authid`, and each relay reads the verifiers when it decodes one. A lagging relay sends a password early, which is the one that the primary accepts by then.
+
+## Resulting rules and constants
+
+Privileges and policies change in commit order. Roles, memberships, those settings, database privileges and `REASSIGN OWNED` fire no event trigger, so a relay
+captures them before each heartbeat. While that fails it writes no heartbeat, and its `status` gives the error.
+
+No snapshot has a commit's rows without the role changes before it: a replica publishes none from such a change until its capture. A pgoutput relay finds these changes by its
+probe.
+
+During an uninterrupted series of role changes, a relay locks their catalogs for one capture every 250 ms. If an open transaction has changed a role, it instead delays the others for about half a second at a time. If its role is neither a superuser nor, from PostgreSQL 17, a member of `pg_maintain`, replicas are stale until the series pauses.

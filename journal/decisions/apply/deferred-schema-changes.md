@@ -74,3 +74,19 @@ Displaying constraints then added large statements, which were planned again eac
 - Deferring a new label, a schema's privileges or a role. Each needs all its users in the scope.
 - Parallel sessions for the queue, and set-based reads in the reconciler.
 - Bounding huge values further. Four of 200 MB delayed the other table by 1.0 and 2.0 s in two runs. A worker's statement is not interrupted, so a cutoff cannot shorten that.
+
+## Resulting rules and constants
+
+A replica needs about 10 ms for each table or partition that a command creates or rewrites, and 2 ms to add or rename a column of a partition. If a transaction or a series of them would take more than `--max-schema-work` (0.25 s),
+it *defers* them: another connection applies them and the later rows of their tables, while all other tables stay fresh. It logs `deferring schema changes`.
+
+| Until that connection has caught up | A transaction's first query, or preparing a statement | A later query, if the transaction began meanwhile |
+|---|---|---|
+| The statement can use a changed relation under an old or a new name, another table of its partition tree, or a view, function or policy that reads one | Waits for `wait_timeout`, but at least 5 s, and then gets `40001` | `40001` |
+| It reads a catalog of relations or functions, has a function such as `to_regclass`, or runs computed SQL | The same | The same |
+| It reads `pg_type`, and a table or type is created, dropped or renamed. The plain lookups of other types with which Rails, SQLAlchemy and psycopg2 connect are exempt. | The same | The same |
+| Any other statement | Runs | Runs |
+
+Changes of tables, views, sequences, indexes, policies, most functions and their privileges can be deferred, as can dropped schemas and new schemas, enums and domains, and a value that is added to such an enum. In these cases all tables still wait:
+
+- The transaction, or one that commits during the deferral, changes any other object, such as a role, an existing type, a function that an index, cast or operator uses, or a table whose row type a column has. The log says `all tables wait for a schema change`.

@@ -22,3 +22,15 @@ The `Begin` message before the error identifies it. Test: `TestRowAboveTheMessag
 The copy itself stays: no statement of the store can receive such a row.
 
 Not tried: a single value whose binary form exceeds 1 GiB, such as a very large array. By reading, its table is refused.
+
+## Resulting rules and constants
+
+PostgreSQL's messages hold at most 1 GiB. Seeds and table copies transfer a larger row one column at a time. Sizes are those before compression.
+
+| Case | Effect |
+|---|---|
+| A change writes 512 KiB or more to one row | The store uses lz4 unless the column names a method, so `pg_column_compression` and `pg_column_size` can differ. A value of 200 MB delays later commits by 3 to 7 s. |
+| A view, function or expression has over 32 MiB of text, or 160 MiB in parsed form | Its object raises the reason. Such a default is omitted, and such a comment is replaced by the reason. |
+| A change writes more than 1000 MiB to one row | Replicas copy the table, which is unreadable meanwhile. |
+| A change has more than 1 GiB, and the source is pgoutput | The primary cannot send that transaction, so replicas copy the tables that it wrote. On PostgreSQL 14, or without a physical replication connection, the relay starts a new log, and replicas that no relay with the WAL decoder covers seed again. |
+| A copy cannot transfer or store a row | The table is not replicated until its next `ALTER TABLE`, and `status` gives the reason. |

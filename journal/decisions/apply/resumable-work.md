@@ -99,3 +99,8 @@ One kill before the commit of 14M inserts, under that load, kept 12.6M of them, 
 - A restart that excludes a table with saved rows waits for their locks, until the watchdog rolls them back after 5 s.
 - A prefix with rows of a shadow table needs that table's predicted definition on disk. Such a load is repeated from its start.
 - A large transaction that commits while its table is catching up is one piece of that catch-up.
+
+## Resulting rules and constants
+
+A catch-up commits its rows about every 2 s, and resumes after a restart or a power loss by reading its transaction from a relay again. The table is copied instead if no relay has
+those rows, if an enum label is renamed meanwhile, or if three attempts make no progress. A catch-up, and a copy above 16 MiB from the primary, continue after a rename, a new owner or default, `DROP NOT NULL`, or a new column that is NULL or a constant of a built-in type. After most other changes of its columns or parent, such a copy keeps its rows and continues on a new snapshot, while a catch-up is replaced by a copy. A copy that fails twice leaves its indexes to the background. A later `TRUNCATE` usually ends a copy and makes the table ready. Two catch-ups and two copies can run at once, and beside them a copy of tables up to 64 MiB.

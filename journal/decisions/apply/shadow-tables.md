@@ -97,3 +97,19 @@ On the same machines:
 | Add, fill, drop and rename a column of 5M rows: unavailable, for a copy | 25 s | 82 s |
 | pgoutput: a load before the key; a rewrite: unavailable, for a copy | **20 s; 20 s** | 0; 13 s |
 | pgoutput: a load of 5M rows at 170,000 to 190,000 rows/s: lag, with refusals. Apply logged no delay, and the walsender was nearly always busy. | **32 to 38 s** | 0.2 to 0.4 s |
+
+## Resulting rules and constants
+
+The shadow table gets the indexes that the table is likely to have at the commit:
+
+1. Those that it has, or had when the transaction began.
+2. For a new table, also those of the newest table with the same columns, such as the one that it will replace or another partition.
+3. Without either, a key on up to three leading columns, if they tell the first rows apart.
+
+| Case | Effect |
+|---|---|
+| The transaction creates another index | It is built in the background. |
+| It adds another key than the expected one | The table catches up, once that index is built. |
+| The table has a column of a composite type, or of a type that the transaction has created or altered | It has no shadow table, and catches up. |
+| It has no key during the load, or is rewritten or refreshed, and has an enum with a label that was ever renamed, or a composite type that is altered during the load | The table is copied. |
+| A row is updated or deleted before the table has a key | The table is copied. |

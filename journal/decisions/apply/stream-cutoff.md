@@ -33,3 +33,15 @@ One hang of a worker at the same point stalled commits for 1.5 s, and the table 
 A restart or DDL during the catch-up turns it into a copy. The lag of other tables also no longer shows whether a large transaction is applied, so `bench drain` reads the job's table too.
 
 With a limit of zero rows and a period of 10 ms, four seeds of the differential test and the wal cases of `test/apply` had no wrong row. Only eight assertions that no table catches up or is copied failed.
+
+## Resulting rules and constants
+
+| Time for which later commits have waited | Unapplied rows above which their tables catch up |
+|---|---|
+| 0.2 s, 0.4 s, 0.6 s | 2M, 1M, 524,288 |
+| 0.8 s or more | 262,144. From 1 s on, a row that takes over 10 µs counts as that many times more. |
+
+No table catches up if the workers, at their latest rate, finish within 1 s in all or within 0.6 s more.
+A row of a shadow table counts 8 times. If the transaction changes a table's columns or key after such rows, later commits wait for up to 4 s, and the table is then copied.
+
+- **A new key, or a new collation or operator class of the key, on a table above 32 MiB; a dropped column of such a table under `REPLICA IDENTITY FULL`.** It catches up, once its index is built. The size is 1 MiB once the transaction has indexed 64 MiB.

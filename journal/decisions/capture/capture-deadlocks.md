@@ -60,3 +60,25 @@ So while a job that had created a staging table was open, another session's `DRO
 | Delete the two kinds of catalog row directly (**chosen**, after the usual 0.7 s) | It needs a superuser. |
 
 Inserting such rows directly would also save the copy of a table that is created meanwhile. That was not done: it is only a matter of speed, and a missing cache invalidation there would lose rows.
+
+## Resulting rules and constants
+
+| When | Lock that Slipstream takes | If the table is busy |
+|---|---|---|
+| A table becomes replicable | None in the user's transaction. If the command does not hold `SHARE ROW EXCLUSIVE` or more, a relay takes that lock for its next poll. | The relay waits up to 0.1 s, and tries again every second. |
+| A command begins a transaction's writes | `ROW EXCLUSIVE` on `slipstream.installation`, released at once | It waits up to 2 s for a pgoutput relay's audit. |
+| A table is published, from PostgreSQL 15 on | That of one of 12 staging publications (4 others for some generated columns), until the transaction ends. Its commit, or else a relay, moves the table to publication `slipstream`. | If all are locked, the table is published later and copied. |
+| A table is unpublished, from PostgreSQL 15 on | The publication's, until the transaction ends | After 0.7 s, the table is deleted from `pg_publication_rel` directly. |
+| A cast or an operator class makes a table unreplicable | None in the user's transaction. A relay takes `SHARE UPDATE EXCLUSIVE`. | The relay waits up to 0.1 s, and tries again every second. Replicas refuse the table from the commit on. |
+| A table needs another replica identity | None if the command holds `ACCESS EXCLUSIVE`. Otherwise a relay takes that lock, or your `ALTER PUBLICATION` does if `FULL` would fail the table's updates. | Either waits up to 30 ms. A relay tries again every second. |
+| A materialized view has the default replica identity | None in the user's transaction. Unless a `CREATE` or plain `REFRESH` already holds `ACCESS EXCLUSIVE`, a relay takes it once. | The relay waits 1 ms, and tries again later. |
+| A composite type gets an attribute that makes a table unreplicable | `SHARE UPDATE EXCLUSIVE`, until the transaction ends. It does not block writes. | After 0.7 s, replicas seed again. |
+| A label is renamed or a composite type is altered | `SHARE` on the tables that use it, during the commit and after the deferred triggers. | After 0.1 s, replicas copy the table again. |
+| A function or policy whose parsed SQL reads a table is altered | `ACCESS SHARE` on that table, while the command is described. | After 0.7 s, replicas seed again. They also do if another transaction alters the table's name or columns and commits first. |
+
+These waits do not make another statement the victim of a deadlock. In a user's transaction Slipstream polls for its locks, and a relay joins a lock's queue only while it holds no lock that a user needs.
+The `SHARE` lock does use the queue, because polling never gets a table that always has a writer. It does so only while no other session has waited for more than 20 ms, and for at most a quarter of
+the shortest `deadlock_timeout` of the server, the database and the roles. To rule out a copy, start the migration with `LOCK TABLE ... IN SHARE MODE`.
+
+- PostgreSQL rejects `SET UNLOGGED` on a published table, so Slipstream finds the table's name in the statement and unpublishes it first. Among several `ALTER TABLE` commands in one query string or function,
+  or without a superuser, it waits for an open transaction that has unpublished a table.

@@ -51,3 +51,35 @@ Temporary functions are tracked by their addresses in `pg_proc`, because some OR
 
 - **Wrong guess:** that a seed always gives equal rows. After the scale of a `numeric` column is raised, the primary's old values keep their scale, and the store pads them, as a restored dump would.
 - Redefined system views. Their text differs between versions, so only `xmin` could select them. But PostgreSQL's own fix scripts for minor releases redefine such views, and refusing those would break clients for no wrong row.
+
+## Resulting rules and constants
+
+| Source | When a change is found |
+|---|---|
+| wal | At its own commit. Reads wait until the audit has arrived, so none gets a wrong answer. |
+| pgoutput | Before the next commit with rows or DDL, and before the next heartbeat. Replicas publish nothing from that commit until the audit has arrived. |
+
+| Change | Effect on a replica |
+|---|---|
+| An owner, a privilege, a default or a comment; a dropped object other than a column or an enum label; a detached partition; a new schema, sequence, function, type or view | It follows in place. |
+| An index other than the key; a constraint, identity or trigger of a table | It follows in place about a second later, once the table is not locked exclusively. |
+| A new table or partition, as by an extension or `EXPLAIN ANALYZE CREATE TABLE AS` | That table is copied. If DDL uses it or its new schema before the audit, the replica can seed again. |
+| `ALTER COLUMN TYPE ... USING` that keeps the type | The table is copied again. |
+| A table loses or gains its key | A relay changes its replica identity, or unpublishes or publishes it. |
+| Any other new or altered object; a table that was removed from the publication | It seeds again. |
+| `SET NOT NULL`, a sequence's options, a trigger of a view | Not followed until the next seed. |
+| `VACUUM`, `ANALYZE`, `CLUSTER`, `REINDEX`, `TRUNCATE`, statistics, temporary objects | None. |
+
+Before each heartbeat a relay probes the catalogs, and waits for an audit if they have changed. Among 10,000 tables a probe takes about 13 ms of the primary's time, and an audit 100 ms.
+The wal source needs the probe for defaults, comments and indexes, and for a write that ordinary DDL follows in its transaction if that DDL is on an extension or the session's login is no superuser.
+The relay's `/status` counts the commits after which replicas awaited an audit as `undescribed_commits`.
+
+| A superuser of the primary | On a replica |
+|---|---|
+| Creates a function, aggregate, operator, type, collation, dictionary or text search configuration in `pg_catalog` | Replicated. |
+| Creates a function, aggregate or operator there that has the name of a built-in one | Using it raises the reason, because apply's own statements could resolve to it. Create it in another schema. |
+| Alters a text search dictionary or configuration that is built in or an extension's | Replicated, and tables whose generated columns use it are copied. If the store cannot follow, the replica seeds again without it. |
+| Redefines or renames a built-in function, or redefines an extension's | The replica seeds again. Calling the function is then `permission denied`, and a table whose generated column calls it is refused. `status` lists it. |
+| Redefines a system view | The replica seeds again. Reading the view then raises the reason. |
+| Changes the cost, volatility, `LEAKPROOF` or `PARALLEL` of such a function | Left out. |
+| Moves a function, operator or table into or out of `pg_catalog`, or a view into it | The replica seeds again. It has no user tables or views there, and no user objects in `information_schema`. |

@@ -69,3 +69,11 @@ That is now deferred if the enum is new in the same deferral. For an older enum 
 - Omitting an audit's inventory after mere additions. It costs the leader about 0.1 s among 5,000 tables, but it also reveals an object that was created and then dropped without an event trigger.
 - The short description for a table that the command names. Too many clauses change such a table without writing a row that the check reads.
 - Avoiding the quadratic part of `ATTACH PARTITION` (3 ms at 800 partitions, 1.1 ms at 100).
+
+## Resulting rules and constants
+
+Event triggers describe each command inside its transaction. That work depends only on the objects that it touches, with these exceptions, which scan a catalog: `GRANT` and `REVOKE` on columns, on objects other than relations,
+or on names with spaces or punctuation; `DROP OWNED`, `DETACH ... CONCURRENTLY`, `CREATE OPERATOR CLASS`, and drops that cascade to an index. These read `pg_locks`: `ALTER INDEX`, `DROP INDEX`, `DETACH PARTITION`, `CREATE` and `REFRESH` of a materialized view,
+a command that recurses to existing children, and one that makes an existing table replicable or unreplicable.
+
+If another transaction has locked the table when `CREATE INDEX CONCURRENTLY` ends, replicas get the index after that transaction.

@@ -101,3 +101,13 @@ With it, the job at 23 and 70 transactions a second and `VACUUM FULL` at 58 caus
 - A capture of roles was not checked, so a new membership could precede the audit of a direct write in the same transaction. It now gets a probe of the catalogs alone (`TestMembershipAwaitsTheAuditOfItsTransaction`). A full check would mark it for its own roles, without end.
   The converse, an audit that preceded the capture of a revoked membership, was real too. An audit that has found rows now captures changed roles in its own transaction (`TestAuditIncludesTheRolesOfItsTransactions`).
 - Replicas are stale while a commit awaits a synchronous standby. `TestCommitThatAwaitsAStandbyIsPublishedOnceItIsVisible` replaces the test that expected the opposite.
+
+## Resulting rules and constants
+
+A pgoutput relay also logs a commit only after a probe that sees it. It probes at most every 10 ms, which has these consequences:
+
+- Ordinary DDL changes the probe too, unlike `TRUNCATE`, `VACUUM` and `ANALYZE`. Once DDL has kept replicas from publishing for 0.5 s, the relay **delays further DDL** until an audit has caught up, for at most 2 s.
+  A command does not wait if its transaction has written, its session has temporary objects and it is no `REFRESH`, or its `statement_timeout` or `transaction_timeout` is 10 s or less. An uninterrupted series of such commands makes replicas stale.
+- Replicas are stale while a commit waits for a synchronous standby, because no probe can see it.
+- A replica that changes to another pgoutput relay, or starts with several, publishes no further commit until it has caught up. After a minute of that it refuses all reads.
+- `TRUNCATE`, `VACUUM FULL` and `CLUSTER` can hide an earlier write of the table's `pg_class` row. So replicas publish none of the commits between the previous probe and that command.

@@ -50,3 +50,18 @@ answer for 8 s when it started before the relay had installed its functions. It 
 
 `CREATE INDEX CONCURRENTLY` lists older snapshots once, and a reader can import one afterwards, so its index scans missed rows. Waiting for a second list would not cover a reader that exports the snapshot again. A second connection
 that holds the build back fails open when it is terminated. An event trigger sets `indcheckxmin` in the build's last transaction, so the planner decides for each snapshot. A build that is not concurrent indexes recently dead rows, and needs nothing.
+
+## Resulting rules and constants
+
+A store creates an object from its SQL text, and then compares the relations, columns, functions, operators, casts and collations that it uses with the primary's. Extensions' operators,
+concurrent renames and a newer store's keywords give the primary's result. A difference needs a cast or an overload that was created or dropped after the object, a schema before `pg_catalog` in `search_path`, or a constant whose text is inexact. That is a `NaN` with a sign or a payload, a `upc` with the mark `!`, a `jsonpath` such as `($.a * $.b).abs() + 1`, a PostGIS point of `NaN` coordinates, or a `seg`, `issn`, `box2d`, `box3d` or `spheroid` with more digits than it prints, also inside an array, a row or a range.
+A container that may hold one of these is compared byte by byte, so a nested one, or one of the PostGIS types, can be refused although its text is exact.
+It is also the declaration or leading newline of an `xml` value, or the parentheses of the `tsquery` `a & (b & c)`, if they are inside an array or a row, or are all that distinguishes two constants.
+
+| Object that differs | Effect |
+|---|---|
+| View, policy, function | Using it raises the difference. Create it again on the primary. |
+| Generated column, partition key | The table is refused. |
+| Index | Left out. So is an index that is built in the background and applies `IS DISTINCT FROM`, `NULLIF` or a simple `CASE` to an extension's type. |
+
+A function body that is a string is parsed by the store's version, as your queries are. The function is refused if it has an unquoted name that this version has made a keyword, such as `system_user`.

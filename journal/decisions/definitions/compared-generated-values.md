@@ -76,3 +76,33 @@ That would accept a transaction that was prepared before an update and a restart
 
 **Tests.** `TestUnsentValueOfATimeZoneCausesNoCopy`, `TestUpdateKeepsTheValueOfEarlierZoneFiles` and `TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate`.
 They change no zone file that a session loads, because the tests share their installation of PostgreSQL.
+
+## Resulting rules and constants
+
+| Library | Used by | If it differs |
+|---|---|---|
+| PostgreSQL's major version | Every function but plain arithmetic, comparisons, concatenation, hashes, JSON and `hstore` fields, and PostGIS's point constructors and accessors | The primary confirms each written row. |
+| glibc, ICU | Functions of text under such a collation, text search, and `sin`, `exp` and the like | The same |
+| Time zone data, which always counts as different | A zone other than UTC | The same |
+| An extension's `default_version` | Its functions | The table is refused. |
+| GEOS, PROJ, SFCGAL, GDAL | PostGIS's functions | The table is refused at its next write. A replica that has not reached the primary since its start copies it instead. |
+
+To confirm rows, the primary evaluates the expression for them, through one connection for each replica, while apply waits. If a result differs, or the primary gives none within 5 s, the table is copied,
+and refused if a stored value then differs. A table above 32 MiB is also copied when the difference is first seen, and after a large transaction that empties and fills it.
+The primary confirms no expression with an extension's function, a mutable one, or a user-defined type, apart from domain and `citext` inputs and results. Such a table is refused instead.
+
+- **Values that depend on the writer's session.** If an expression uses a time zone or an extension's function, the source also sends the stored values, and apply compares each with the store's.
+  A difference causes a copy, which refuses the table while the primary has that row. Four open transactions can publish such tables; a further one's is unreadable until one ends, and is then copied.
+- **Sources without those values.** PostgreSQL 14, and pgoutput before 18, send none. For a zone other than UTC, or PostGIS, a replica then checks when the library's files last changed on the primary.
+  A write copies the table in these cases, so a busy one stays unreadable while they last:
+  - A session of the primary is older than that change. End it, or restart the primary.
+  - The table has no key, and the write is an update.
+  - Slipstream's role cannot read the files' times. Use a trigger in place of the generated column.
+
+  A replica's first write can also copy it once, if the files are newer than the primary's start, or the replica has no commit since that start.
+- **Updates of a library.** When a version changes on the primary, the tables that use it are copied. After a restart of the primary, replicas publish no later commit until they have its versions.
+- **glibc.** On a host with only the locales `C`, `C.UTF-8` and `POSIX`, Slipstream creates the collation `slipstream.libc_version` to read its version. For a C library without a version, such as musl, the platform and the compiler in `version()` stand for it.
+- **Abbreviations.** A writer's `timezone_abbreviations` or `TimeZone` can redefine a zone of up to six letters, such as `IST`, or an offset such as `+05`. A constant one refuses the table, and each row that passes one causes a copy. Use full names, such as `Asia/Kolkata`.
+  `UTC` and `GMT` are allowed, although from PostgreSQL 18 `SET TimeZone = 'UTC+3'` redefines them. Write `'Etc/UTC'` if your sessions do that.
+- **Partitions.** While a key depends on a library that differs, its table is unreadable whenever one of its partitions is. Only that partition's rows show whether the replica would look for them there.
+- **`spatial_ref_sys`.** A change of an existing row, and every copy of that table, drops the indexes and copies the tables whose expressions can read it, as with `ST_Transform`. That begins when the table is current again, after a restart of apply. Other index builds wait too.

@@ -32,3 +32,21 @@ PostgreSQL counts scans by index, not by role.
 Scans by the planner, which looks up a column's extreme values, and by rare statements of schema changes count as use. Both errors keep an index.
 
 **Test.** `TestIndexSettingsChangeWithoutARestart`.
+
+## Resulting rules and constants
+
+A pattern is `table` or `schema.table`, with `*` as a wildcard. It matches literally, and as SQL would read its case and quotes. A partition matches if it or an ancestor does. After a restart with other
+
+Each index costs apply time. `slipstream indexes` lists those that no reader has scanned, and `--exclude-index` omits them from a replica. Its patterns are like those of tables.
+A partition's index also matches if an ancestor's index with the same definition does. In the `--config` file, `exclude-index` and `replica-index` take effect about a second after a change, unless a flag or variable sets them.
+
+| Case | Treatment |
+|---|---|
+| The primary key, the replica identity, an extension's index, or one that a foreign key refers to | Kept, and built if an excluded index becomes one |
+| An index is renamed | Its new name decides. |
+| Catalogs and dumps | Catalogs lack an excluded index, except that of a partitioned table itself. A schema dump that includes its table fails. |
+| A seed or a clone from a peer with other indexes | The replica builds and drops the difference. |
+| Scan counts | They start again when the store crashes or an index is rebuilt. An index that begins with the table's key is `uncertain` once it has scans, because apply can use it too. |
+
+A replica-only index is built after each seed, when its table appears, and on each partition. It is dropped when it leaves the configuration, and renamed if the primary starts to use its name.
+Each flag takes one statement. It cannot be `UNIQUE`, call a user-defined function or have the name of an excluded index; `status` says why one is missing. An unqualified table name means schema `public`.

@@ -35,3 +35,13 @@ Setting `relispopulated` to false gave readers PostgreSQL's own error for an unp
 | `REFRESH ... CONCURRENTLY`, changing 500,000 rows | 0.17 s | 0.15 s | 0 | 0 |
 | `REFRESH` | 1.31 s | 1.41 s | 3.8 s | 5.8 s |
 | Create a second view, index it and swap the names, in one transaction | 1.97 s | 1.64 s | 3.5 s | 0 |
+
+## Resulting rules and constants
+
+| Source | `CREATE`, `REFRESH` | `REFRESH ... CONCURRENTLY` |
+|---|---|---|
+| wal | Like a load into a new or truncated table. | Like `DELETE` and `INSERT`, without effect on readers. |
+| pgoutput | The view is copied. A read waits for the copy for up to its `wait_timeout`, and then gets `55000`. | The view is copied too. Earlier transactions keep its old rows, and a new read waits for at least 5 s. |
+
+The wal source also copies a view after both kinds of refresh in one transaction, and after a concurrent refresh under another replica identity than `FULL`.
+Slipstream sets `REPLICA IDENTITY FULL` on materialized views, so a concurrent refresh writes its deleted rows to the WAL. `slipstream teardown` resets it.

@@ -22,3 +22,17 @@ Not covered: a session of the relay that started before `ALTER DATABASE ... RESE
 
 The same path serves two other errors that are no divergence. A failure inside an index method is recognized by the source file that the error names, because its SQLSTATE is `XX000`.
 A violated partition constraint, which another collation library can cause, makes the replica copy the table, and the copy refuses it if it fails too.
+
+## Resulting rules and constants
+
+An index entry must fit into a third of a page after compression, so a store compresses as the primary does: by each column's `COMPRESSION`, and else by the
+`default_toast_compression` of the primary's server or database. `--store-setting default_toast_compression=...` overrides the latter.
+
+A value can still be too large for a store's index: if its session or role has set another method, if the method has changed since it was written, or if only the replica has the index.
+GiST, SP-GiST, GIN and BRIN can also fail on a value that they took in another order on the primary.
+The replica then resumes without a seed, and `status` gives the reason:
+
+| Index | Effect |
+|---|---|
+| Not the key's | It is dropped and built again, and left out if that fails. To retry, rename it on the primary. Above 8 KiB, the table's other indexes on variable-length values are built again too. |
+| The key's | The table is not replicated until its next `ALTER TABLE`. |

@@ -36,3 +36,13 @@ The policies of a table with such a column had been lost in the same way.
 
 It reads the system catalogs of both servers with one query, and not the descriptions, so that it finds what those miss. Deparsed text changes when it is parsed again (`IN` on `varchar`),
 so it is compared without casts, aliases and parentheses, and only within one major version. Deparsing ignores the snapshot, so a difference must appear twice.
+
+## Resulting rules and constants
+
+| Cause | Effect |
+|---|---|
+| The store rejects a value's binary format, as for an unclosed polygon or an empty `oidvector` | Each write of one makes replicas copy the table as text. If that fails too, the table is not replicated. |
+| The expression of a replica-only index fails for a row | The table's replica-only expression, partial and non-B-tree indexes are built again, and the failing one is left out. |
+| A statistics expression fails for a row | The table is not analyzed, as on the primary. |
+
+Other tables stay readable. In the first two cases apply restarts, and with it any running copy. A table that is catching up is then copied.

@@ -62,3 +62,18 @@ Every deferral made `pg_type` unusable, so Rails could not connect. It now does 
 that is nothing but a lookup by name, kind or element runs, unless a deferred type has one of its values. A driver that lists all array or composite types does depend on new partitions, and waits.
 
 Computed SQL still waits. Its trace has the relations and functions that it used, but not a cast to `regclass`, a row type, or a table that would have hidden another one in the search path.
+
+## Resulting rules and constants
+
+A change that needs a table's lock waits 100 to 200 ms for the table's readers, but not for a first query that is 50 ms old and can run again. `slipstream replica --reader-grace-time` changes that.
+
+- Above 200 ms it applies to all readers, and the change is deferred, so other tables stay fresh. New readers of its tables wait, and their timeout grows by as much.
+- A change that cannot be deferred waits for at most 200 ms, and ends the wait of the deferred ones. So does a table's copy.
+- A first query that changes have ended three times, over at least 3 s, gets 3 s. A longer one finishes when the changes pause.
+
+A replica keeps the partition's link for the transactions that began before the detach. Until they have ended:
+
+- A query that reads `pg_inherits` or names `relpartbound`, as those of `\d` and `pg_dump` do, waits for up to 5 s and then gets `40001`. Through `*` or a view, the table's `relpartbound` is still set.
+- A drop of the table, a change of its columns or its parent's, and a new partition that overlaps it or is the default, count as a change of the parent.
+- The detach of the parent's last partition counts as such a change too.
+- After a second detach, a transaction that began between the two gets `40001` for a later query of the parent.
