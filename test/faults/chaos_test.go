@@ -109,7 +109,11 @@ func runChaos(t *testing.T, options chaos.Options) {
 		report.Violations = slices.DeleteFunc(report.Violations, func(violation checker.Violation) bool { return violation.IsDelay && ignoresDelays })
 	}
 	if err != nil || len(report.Violations) > 0 || report.FaultCount == 0 {
-		t.Fatalf("the run with seed %d failed (error: %v); its history and logs are in %s", options.Seed, err, directory)
+		failureTime := time.Now()
+		if report != nil && len(report.Violations) > 0 {
+			failureTime = report.Run.StartedAt.Add(report.Violations[0].Time)
+		}
+		t.Fatalf("the run with seed %d failed (error: %v); its history and logs are in %s\n%s", options.Seed, err, directory, chaos.FormatLogExcerpt(directory, failureTime))
 	}
 	if err := os.RemoveAll(directory); err != nil {
 		t.Error(err)

@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/lab/workload"
 	"slipstream/internal/notify"
+	"slipstream/internal/seed/scan"
 	"slipstream/internal/storefiles"
 )
 
@@ -92,7 +93,8 @@ SELECT pg_current_wal_flush_lsn() - '0/0',
                                           'restart', restart_lsn - '0/0', 'holds_xmin', xmin IS NOT NULL))
         FROM pg_replication_slots WHERE starts_with(slot_name, 'slipstream_') AND NOT temporary),
        coalesce(clock_timestamp() - oldest.xact_start, '0'), coalesce(oldest.owner, ''),
-       (SELECT count(*) FROM pg_stat_replication WHERE sync_state <> 'async')
+       (SELECT count(*) FROM pg_stat_replication WHERE sync_state <> 'async'),
+       (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = $3::int4::oid AND objsubid = 2 AND granted)
 FROM (SELECT) AS one_row LEFT JOIN (
     SELECT xact_start, format('%s (%s)', application_name, left(query, 100)) AS owner FROM pg_stat_activity
     WHERE backend_type IN ('client backend', 'walsender') AND application_name NOT IN ($1, $2)
@@ -117,7 +119,7 @@ func samplePrimary(ctx context.Context, dsn string, recorder *recorder) {
 func queryPrimarySample(ctx context.Context, conn *pgx.Conn) (sample checker.PrimarySample, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	err = conn.QueryRow(ctx, primarySampleSQL, applicationName, workload.ApplicationName).Scan(
-		&sample.Flushed, &sample.Slots, &sample.OldestSnapshotAge, &sample.OldestSnapshotOwner, &sample.SynchronousStandbys)
+	err = conn.QueryRow(ctx, primarySampleSQL, applicationName, workload.ApplicationName, scan.AdvisoryLockClass).Scan(
+		&sample.Flushed, &sample.Slots, &sample.OldestSnapshotAge, &sample.OldestSnapshotOwner, &sample.SynchronousStandbys, &sample.CopyCount)
 	return sample, err
 }

@@ -83,6 +83,13 @@ func (h *History) freezeRelay(first, last int) {
 	}
 }
 
+// addCopy makes the primary report a copy from second first to second last.
+func (h *History) addCopy(first, last int) {
+	for second := first; second <= last; second++ {
+		h.PrimarySamples[second-1].CopyCount++
+	}
+}
+
 // replayCommits sets the replica back by 20 s in second 50, from where it advances steadily until second 70.
 func (h *History) replayCommits() {
 	for second := 70; second >= 50; second-- {
@@ -417,10 +424,30 @@ func TestCheck(t *testing.T) {
 		}},
 		{"copy holds a snapshot", accepted, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
+			h.addCopy(11, 31)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"replica that has lost its disk holds a snapshot without a copy", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"partition interrupts a table copy, whose lock ends before its snapshot", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 12, 13)
+			h.addCopy(12, 27)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"paused replica holds a snapshot beside a short copy", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 40)
+			h.addCopy(11, 15)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"copy holds a snapshot without a fault", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addCopy(11, 31)
 			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
 		}},
 		{"abandoned copy holds a snapshot", PrimarySafety, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
+			h.addCopy(11, 111)
 			h.PrimarySamples[110].OldestSnapshotAge = 100 * time.Second
 		}},
 		{"paused replica holds back a slot", PrimarySafety, func(_ *testing.T, h *History) {

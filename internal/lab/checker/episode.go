@@ -14,10 +14,6 @@ type episode struct {
 	recovered Time // never, if the history shows no recovery
 }
 
-func (e *episode) losesData() bool {
-	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesData })
-}
-
 func (e *episode) losesCommits() bool {
 	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesCommits })
 }

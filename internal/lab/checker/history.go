@@ -177,6 +177,8 @@ type PrimarySample struct {
 	OldestSnapshotAge   time.Duration `json:"oldest_snapshot_age,omitempty"`
 	OldestSnapshotOwner string        `json:"oldest_snapshot_owner,omitempty"`
 	SynchronousStandbys int           `json:"synchronous_standbys,omitempty"`
+	// CopyCount is the number of seeds and table copies that are reading the primary. Each holds an advisory lock there.
+	CopyCount int `json:"copy_count,omitempty"`
 }
 
 // Fault is one injected fault. It is in force from Start to End.

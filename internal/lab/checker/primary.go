@@ -24,7 +24,7 @@ const (
 // checkPrimarySafety checks P5:
 //   - a write fails only by its own conflict or during a fault of the primary;
 //   - Slipstream is never a synchronous standby;
-//   - no snapshot outlives snapshotBound unless a copy can be running.
+//   - no snapshot outlives snapshotBound unless a fault has hit a relay, or has interrupted a copy.
 func checkPrimarySafety(history *History, episodes map[string][]episode) []Violation {
 	var violations violationList
 	primaryFaults := history.listFaultsAffecting(PrimaryNode)
@@ -38,25 +38,31 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 		}
 	}
 
-	copyRequests := filter(history.Transactions, func(transaction Transaction) bool { return transaction.hasOperation(Rewrite) })
 	for _, sample := range history.PrimarySamples {
 		if sample.SynchronousStandbys > 0 {
 			violations.add(PrimarySafety, PrimaryNode, sample.Time, "%d connections are synchronous standbys", sample.SynchronousStandbys)
 		}
 		if taken := sample.Time - sample.OldestSnapshotAge; history.getJudgedDuration(taken, sample.Time) > snapshotBound {
-			mayCopy := overlapsEpisode(episodes, history.Run.Replicas, taken, taken, (*episode).losesData) ||
-				slices.ContainsFunc(copyRequests, func(request Transaction) bool {
-					return request.Start <= taken && taken <= request.End+RecoveryBound
-				})
+			// The primary can end the session with an abandoned copy's lock a few seconds before the one with its snapshot.
+			isCopy := history.findLatestPrimarySample(taken+snapshotBound).CopyCount > 0
 			// Only a fault makes a copy of this workload slow. The primary has RecoveryBound after the fault
 			// to notice that the copy was abandoned.
 			interrupted := overlapsEpisode(episodes, history.Run.Replicas, taken, sample.Time, func(e *episode) bool { return sample.Time <= e.healed+RecoveryBound })
-			if !overlapsEpisode(episodes, history.Run.Relays, sample.Time-snapshotBound, sample.Time, acceptEveryEpisode) && (!mayCopy || !interrupted) {
-				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
+			if !overlapsEpisode(episodes, history.Run.Relays, sample.Time-snapshotBound, sample.Time, acceptEveryEpisode) && (!isCopy || !interrupted) {
+				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s (during a copy: %t; during a replica's fault: %t)",
+					sample.OldestSnapshotOwner, sample.OldestSnapshotAge, isCopy, interrupted)
 			}
 		}
 	}
 	return violations
+}
+
+// findLatestPrimarySample returns the last sample up to at, or the zero value.
+func (h *History) findLatestPrimarySample(at Time) PrimarySample {
+	if count := sort.Search(len(h.PrimarySamples), func(index int) bool { return h.PrimarySamples[index].Time > at }); count > 0 {
+		return h.PrimarySamples[count-1]
+	}
+	return PrimarySample{}
 }
 
 // listLongTransactions returns the periods of the rebills and the jobs.
