@@ -40,3 +40,13 @@ so each write of one costs a copy, where it refused the table.
 - A value inside a composite or a range is refused, because those can embed OIDs. So is any such value if Slipstream's role is no superuser.
 - A copy looks for the flag only in values with a polyhedral surface, TIN or geometry collection with Z. `ST_PatchN` leaves it on a polygon too, where `ST_3DIntersects` gave the same result without it.
 - A store that an earlier release has filled keeps such a value until `resync`.
+
+## Resulting rules and constants
+
+pgoutput sends some different values alike. The relay then reads the row's WAL record. If that does not show the first column's value, replicas copy the table. The copy reads a value of the second column as stored bytes, with exceptions.
+
+| Value | Sent like | The record does not decide for |
+|---|---|---|
+| `POINT EMPTY` | A point with `NaN` coordinates | A point inside another value, in a row of more than 1,000 bytes |
+| A polyhedral surface, TIN or geometry collection with Z | A solid | A row of more than 1,000 bytes |
+| A `jsonpath` with a step on the last operand of an inner arithmetic operator, such as `$ ? (@.a * @.b > 1)` | `$ ? ((@.a * @).b > 1)` | A compressed or out-of-line value, and rows that `COPY` writes together |

@@ -49,3 +49,17 @@ instead of 5.9 to 6.6, and a rebill's row 9.0 to 9.6 µs in the store instead of
 
 On 32 cores, three disk stores had 21 / 115 / 381 and 17 / 80 / 188 ms in the plain rebill, and d656498 had 17 / 40 / 334 between them. The primary's own commits had a p99 of 59, 50 and 19 ms, and a test on two cores overlapped the first run.
 The new checkpoints may delay a primary that shares their disk; that was not examined. At 100,000 bookings/s the p99 was 76 ms against 68.
+
+## Resulting rules and constants
+
+Each job gets a new cluster. Its set-up runs in `psql` before the replicas attach, followed by `VACUUM (ANALYZE)`. The job runs once, under the load, which continues until the replicas
+are under 2 s again. All replicated tables are then compared with the primary's. The output ends with one row for each job, and each job's SQL is saved beside its report.
+
+A generated bulk job has a table of `--job-rows` rows (5M; fewer if they are wide) with one of 8 kinds of key, 5 widths, up to 3 further indexes and perhaps partitions. It is one transaction of
+1 to 3 bulk steps and up to 4 small ones, such as DDL, in any order and partly in savepoints. About one in seven is many medium transactions from 4 to 200 sessions instead.
+
+`test/jobs` has jobs for a store's disk: `uniform-updates` and `indexed-updates` on 2 GB, and `cold-updates` and `scattered-rebill` on 13 GB, which are meant for a replica with 8 GB of memory.
+For replicas on other machines, load the set-up file with `psql` first, and pass `--cluster` instead.
+
+A generated migration has 2 to 5 steps, with the statements and transactions of Rails, Django or pg_partman. Its table has a fifth of `--job-rows`, and none or up to 1,000 partitions.
+Its dashboard query lasts 1.5 s, and checks the table's rows and columns. A name that ends in `-rewrite` marks a migration that is not online. The report names each missed goal:

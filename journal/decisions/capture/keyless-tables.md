@@ -75,3 +75,24 @@ After PostgreSQL 18.6's regression suite on the wal source, 606 tables matched t
 without a seed. Pagila's one pgvector table was left out of that run.
 
 One transaction that creates 200 keyless tables took 5.5 s on the primary, and 1.7 s with keys. 200 partitions took 1.9 s and 1.8 s. That was before the check of identities had a generic plan.
+
+## Resulting rules and constants
+
+| Event | Effect |
+|---|---|
+| A relay's first start, or an upgrade | The relay alters one table at a time. Replicas that are running copy it. |
+| A new partition; a table loses its key | It gets `FULL` in the same command, and stays replicated. A large table catches up while a replica indexes it. |
+| Any other new table | It gets `FULL` at the commit, unless it has a key by then. Rows of the same transaction are a load: pgoutput copies them, and wal does if one was updated or deleted. |
+| A table gets a key, or can no longer be replicated | It returns to the default identity. |
+| You set `FULL`, `NOTHING` or `USING INDEX` | Slipstream leaves that alone from then on. `DEFAULT` hands the choice back. |
+| `slipstream teardown` | Each table returns to the default identity. |
+
+A comment on the system column `ctid` marks the tables that Slipstream has altered. `pg_dump` writes the identity but not that comment,
+so after a restore or `pg_upgrade`, `FULL` counts as your choice, and stays when a key arrives. A publication with a column list then rejects the table's updates. Run `teardown` first to avoid that.
+
+A relay needs the table's `ACCESS EXCLUSIVE` lock. It asks for it only if the transactions that hold a lock on the table all end within 60 ms,
+waits for at most 30 ms, and holds it for about 20 ms. Otherwise it tries again a second later, and replicas refuse the table meanwhile.
+For a table that is never free of longer transactions, set the identity yourself.
+
+- On PostgreSQL 18, adding a table's first stored generated column under `FULL` unpublishes it for a moment. If Slipstream's role is no superuser, that fails beside another
+  open transaction that has done the same. The table's updates then fail until a relay has moved it, and replicas seed. Run such migrations one at a time.

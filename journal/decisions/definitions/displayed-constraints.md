@@ -55,3 +55,19 @@ Removing either needs a rule for the commands that cannot change its result, so 
 ## Not done
 
 Exclusion constraints, `relkind` of materialized views, and comments on other objects than relations and columns. Triggers could be rows of a child too, but `pg_get_triggerdef` would need their parsed conditions, so `pg_trigger` is refused instead.
+
+## Resulting rules and constants
+
+| Catalog | Difference |
+|---|---|
+| OIDs other than those of types, also in `pg_dump --binary-upgrade`, statistics, `pg_depend`, `pg_statistic_ext` | They are the replica's own. So are the names of `NOT NULL` constraints before PostgreSQL 18, which contain OIDs. |
+| `pg_class.relkind` | A materialized view or foreign table is an ordinary table, also in `\d`, JDBC, Django and `is_updatable` of its views. `pg_matviews` lists a materialized view, without its `definition`. |
+| Indexes | One that is excluded or still being built is missing. JDBC omits the foreign keys that refer to the latter. A replica has further indexes, and one on each table without a key. Only the key's index has `indimmediate`. |
+| `\d` | It omits `CHECK` constraints, and defaults that call a user-defined function. Before psql 18, it lists foreign keys only on partitioned tables. |
+| A `CHECK` constraint above 1 MiB in parsed form | Its definition is a comment that says so. |
+| Triggers | `relhastriggers` and `pg_tables.hastriggers` are false. |
+| Keys of partitions | `conislocal` and `coninhcount` do not show that one is inherited. |
+| Exclusion constraints | They show as plain indexes. |
+| `CHECK` constraints of domains | Each is inside a condition that exempts apply. |
+| `pg_attribute.attnotnull` | It is false for a virtual column, and under a `NOT NULL` that is `NOT VALID`. `information_schema.columns` is right. |
+| Rules, event triggers, publications, default privileges, storage parameters, comments on other objects | They are missing. |

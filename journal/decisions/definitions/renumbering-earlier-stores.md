@@ -53,3 +53,8 @@ A table that is copied again is unreadable on that replica meanwhile.
 - `/readyz` ignored the copies, so a rolling upgrade could make a table unreadable on every replica. It now waits for them.
 - A BRIN summary of a domain column was expected to name the domain. The index has the operator class's storage type.
 - `slipstream.local_type` has rows even in a store that assigns no OIDs. After the renumbering they named other types.
+
+## Resulting rules and constants
+
+A store of release bbbd2b3 or earlier is renumbered before it admits a client, for which the replica waits for the primary. Its tables with user-defined composites, ranges or arrays of user-defined types are then copied again, and `/readyz` fails until they are readable.
+It seeds instead if an expression has a constant that nests user-defined types, such as a non-empty array of composites, if it was killed in the commit of a load with such types, or after three failed attempts.

@@ -55,3 +55,12 @@ The guard of `pg_trigger` is moved on and off the catalog, and does not test a c
 It sends no query that a dump of data lacks, so it was not checked, and could lack a schema's comment or default privileges. If a dump of a whole schema has to fail, the list of types now has an enum in each schema.
 `pg_dump` queries its labels only for a definition, which causes the refusal. Supplying the comment instead would have left the other omissions. The cost is that every dump asks the primary, which one of data does not need to answer.
 A dump of data still succeeds without the primary. It took 0.4 to 0.8 s with the primary down, and 5.4 to 5.7 s with it paused, which is the connect timeout; 0.2 s before.
+
+## Resulting rules and constants
+
+| The schema dump | If it has |
+|---|---|
+| Succeeds | Only schemas, extensions, tables, keys, indexes, sequences, views, functions, policies, enums, composite types, plain domains, owners, privileges, comments on relations and columns, and the database's settings and comment |
+| Fails if it includes the table | A trigger, rule, `CHECK` or exclusion constraint, default with a user-defined function, storage parameter, replica identity, inheritance, partitioned index, extended statistics, or an excluded or replica-only index. A materialized view, or a foreign or unlogged table. |
+| Fails without `--table` | Any other object or comment in the database, such as an operator, a domain's constraint, a publication or default privileges. A function or type that `PUBLIC` may not use, or changed privileges on a built-in or an extension's object. |
+| Always fails | An unlogged sequence, an object that the replica could not create, or one that `ALTER EXTENSION` has added or removed |

@@ -26,3 +26,8 @@ A read of one of four sequences took 11 to 20 ms on a busy machine. One of 1,000
 ## If reads must work without the primary
 
 Carry the values in the log as in the first option, attached only to heartbeat commits, and let a read wait for the next heartbeat. That leaves apply's rows alone, and still needs the format change and the initial values.
+
+## Resulting rules and constants
+
+The change log has no sequence values. Before a statement that reads one, the replica reads all sequences on the primary, through one connection that concurrent statements share.
+An explicit transaction reuses them for 1 s. After `ALTER SEQUENCE`, a step back or a restart of the replica, the first read also waits until the replica has caught up.

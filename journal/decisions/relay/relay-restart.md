@@ -63,3 +63,25 @@ In profiles of these runs a replica's relay client took 0.035 to 0.06 cores, of 
 **Tried and dropped:** decompressing in `Next`, which removes one goroutine and one wakeup for each frame. `BenchmarkFanOut` with 12 subscribers, alternately and three times each, took
 7.9 to 8.4 s of CPU time before and 8.2 to 8.3 s after, with a p99 of 5.8 to 6.7 ms and 6.0 to 6.5 ms. Beside other load it had the higher p99 in all three pairs. The whole path, from the
 source's append to `Next`, has a median of 2.5 ms.
+
+## Resulting rules and constants
+
+**Start without a checkpoint.** The decoder keeps its slot, copies another relay's or creates one. PostgreSQL logs the running transactions every 15 s and at each checkpoint, and
+every later id is assigned after that record. A restart or a promotion serves as well while no transaction is prepared. If the slot retains such a record from before the oldest open transaction, the decoder reads the WAL from there twice: once to find the open transactions,
+and once to stream their rows. Otherwise it waits for them to end, prepared ones included.
+
+**Restart.** About every two seconds the decoder copies its state. It saves the copy as `wal-checkpoint` once the transactions
+that were open have ended and the relay's log is durable through a later commit. Only then does the slot advance, to the last list of running transactions before it. A long or prepared
+transaction therefore retains WAL, as it would with a logical slot. Nine earlier checkpoints of doubling age cover at least about four minutes. After a failover that has lost the latest one,
+the decoder resumes from the newest before the fork, if the promoted server has the WAL from there.
+
+While an open transaction delays the checkpoint by more than 8 MiB of WAL, the decoder also saves `wal-resume-point` about once a
+second: its whole state, with the rows that it withholds, and the log's end at that time. After a restart or a reconnect the relay cuts
+its log back to that end and continues, so it reads again only the last second or two of WAL, however large the open transactions are.
+
+Without a usable resume point (none was needed, a large transaction has survived a promotion, the log or the file is damaged, or a seed holds the log) the
+decoder reads the WAL from the checkpoint to the end of the log twice: once to find the transactions that are still open, and once to stream only those.
+
+**Crash and failover.** Transactions that a crash ended are aborted before any later commit. The decoder follows timeline switches
+if the new primary has the checkpoint's WAL, for which relays keep slots on standbys. It starts at its resume point, and does not
+stream a transaction again that the promotion has aborted.

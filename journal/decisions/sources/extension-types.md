@@ -68,3 +68,23 @@ It stayed on the decoder, with a p99 lag of 105 ms and a maximum of 185 ms, besi
 **Tests.** `TestPostGISValuesEqualPgoutput`, `TestPostGISRastersEqualPgoutput` and `TestPgvectorValuesEqualPgoutput` compare bytes with pgoutput's. `TestRandomJSONPathsAreReadBackExactly` parses 3,000 random paths back.
 The tests named `...TypesStayOnTheWALDecoder` add each type beside a reader and a writer. A rolling upgrade from bbbd2b3, a store of PostgreSQL 18 beside a primary of 15, and a store without PostGIS were each run once by a script.
 Not tested on real data: version 1 of PostGIS's format, and a store with a newer PostGIS.
+
+## Resulting rules and constants
+
+Any other type, such as `aclitem` or that of another extension, costs only its table. Replicas refuse it from the DDL or the seed on, and `preflight` and `status` name the column.
+To replicate it, run the relays with `--source pgoutput`. A materialized view with such a type is copied at each refresh.
+
+The decoder writes each value in the format of its type's send function, or as text if there is none. The store parses that with the type's own function, as it does for a seed.
+The text of `seg`, `issn`, `upc`, `box2d`, `box3d` and `spheroid` is rounded, so those travel as their stored bytes. pgoutput cannot deliver them, and copying them from the primary needs a superuser.
+
+| Case | Behavior |
+|---|---|
+| Keys, keyless tables, seeds from a peer, table copies, `verify` | They use the same formats as the log, on both sources. |
+| A store with a newer PostgreSQL or extension | It has to accept the older send format, and the older stored bytes of those six types, as `pg_upgrade` requires too. |
+| A relay of the previous release has a slot for the WAL decoder | Tables with one of those six types stay refused until it is upgraded. |
+| A store without the extension | It refuses the tables with its types, and ignores their rows. |
+| A failover to a relay with the other source | A table that the new source cannot deliver stays readable until its next write or DDL. The tables that only the new source delivers are copied. |
+| A value that the format cannot hold: a point with `NaN` coordinates, a solid, a shape of a later PostGIS | Each write of one has its table copied. The relay logs the column. |
+| An extension's type that was renamed | The decoder knows these types by name, so it treats one as any other type that it lacks. |
+| An `ltxtquery` or `query_int` such as `a & (b & c)` | The store has `(a & b) & c`, with the same text and matches. |
+| A geometry's cached bounding box | The store computes its own, so `postgis_hasbbox` and `ST_MemSize` can differ after `postgis_addbbox` or `postgis_dropbbox`. |

@@ -45,3 +45,23 @@ as the writing transaction saw them.
   The C functions of the suite were not built. The driver is not committed.
 - 10,000 tables of ten columns (provisional, shared machine): 344,000 catalog rows, 138 MB, a checkpoint of 4.3 MB, 3 s for `Initialize`, 1 s to load. Copying the state stops decoding
   for 70 ms (250 to 360 ms before the slice was preallocated), and only after a catalog change. Attribute rows of indexes and system columns are about half of the rows, and could be left out.
+
+## Resulting rules and constants
+
+Three goroutines form a pipeline: one reads the socket, one splits the bytes into records and verifies their checksums,
+and one tracks transactions and converts rows. A large transaction is streamed while it runs.
+
+**Layouts.** The decoder keeps a copy of `pg_class`, `pg_attribute`, `pg_type`, `pg_enum`, `pg_range`, `pg_namespace`,
+`pg_publication` and `pg_publication_rel`. It reads them once, then replays their WAL records with the primary's visibility rule:
+a transaction sees committed rows and its own changes. So it needs no event trigger, and follows `TRUNCATE`, `VACUUM FULL` and `CLUSTER`,
+also of the catalogs themselves.
+
+**Loads.** The decoder also emits the inserts into a file that their own transaction has created, for a rewrite or for a table without a key. If that transaction goes on to publish the table with
+the same file and columns, the decoder confirms the load, and replicas need no copy. pgoutput has no such rows. Either form of the transaction is complete by itself.
+
+**Undescribed commits.** The decoder notes each transaction's writes to the catalogs of roles and of replicated objects, and the descriptions that event triggers add. If a write has none
+at the commit, it marks that commit. Replicas then publish no snapshot until the relay has captured the change.
+It also marks the first commit after a restart of the primary, which can have loaded other libraries.
+
+- A row that is written before an enum label's rename and commits after it has the old label. pgoutput sends either.
+  Replicas never store such a row: the rename waits for its writer, or the table is copied again.

@@ -77,3 +77,13 @@ order the operands differently, so the hint compares its binary format.
 With 600,000 rows in transactions of 100, a replica used 2.2 to 3.2 s of CPU time for a keyless log and 1.9 to 2.3 s with a serial key, on a busy machine.
 A profile showed no single cause. The largest difference, 13% of the extra samples, was `_bt_compare`: rows with one time arrive in no order of the next column.
 Skipping `clearArrayFlags` for tables without arrays should have saved 3%, and three alternating runs showed no gain (4.4 to 5.6 s before, 4.3 to 6.1 s after, for a million rows), so it was not kept.
+
+## Resulting rules and constants
+
+- **A replica.** An index `slipstream_row_N`, which catalogs show. It starts with the table's first time and integer columns, so a log appends to it.
+
+With 600,000 appended rows of four columns, a replica used 1.2 to 1.4 times the CPU time of a table with a serial key, and about half that of one with a random key.
+An `UPDATE` of 0.5 to 2 million rows that share 20,000 values took 22 to 31 µs of a replica's CPU time for each row. Both ran on three shared CPUs with PostgreSQL 18.
+
+- The index omits the columns that were added to a large table, and before PostgreSQL 18 those beyond 264. `DROP ATTRIBUTE` or a label's rename inside a composite
+  outdates its entries until their rows are written again. Each batch of deletes then reads all rows that agree in the other columns.

@@ -36,3 +36,21 @@ A plain copy of a data directory has the same system identifier, and nodes tell 
 The template is held in memory, which leaves nothing to clean up. Nodes still run their own `initdb`, because that is the product.
 
 CPU seconds (user and system) of the pgoutput tests, alternating on a busy machine: 65 and 61 with `initdb`; 45, 43 and 40 with the template. The third figure with `initdb` was not kept.
+
+## Resulting rules and constants
+
+The tests' nodes differ from a user's in these ways:
+
+| Difference | The default is covered by |
+|---|---|
+| Stores have less memory: `shared_buffers`, `wal_buffers`, `maintenance_work_mem`, `effective_cache_size` | `TestDefaultSettingsSurviveVacuumAndCrashes`, which also fails if they differ in another parameter |
+| The program has the race detector, and so cgo | The same test, which runs the static program |
+| The cluster's own primary has less memory, and PostgreSQL's default WAL size and segments | `TestClusterCommandWithOwnPrimary` |
+| `slipstream-lab chaos` without `--full-load` gives stores 16 MB segments and frequent checkpoints | The other cluster tests |
+| `test/apply` sets `--workers-per-transaction`, `--parallel-rows`, `--parallel-batch-rows` and `logical_decoding_work_mem` | The other cluster tests |
+| `test/differential` defers all the DDL that it can, in episodes with an even seed | The other episodes |
+| Tests in `internal/*` shorten timers and chunks, and run servers without `fsync` and without the store's settings | The cluster tests |
+
+The bounds of the chaos runs in `test/faults` do not count a stall of the machine within the judged period. A probe sleeps for 100 ms, computes for 10 ms and flushes a file.
+If it wakes at least 0.5 s late, that delay is excused. Any other delay of at least 100 ms is reduced by the nodes' own share of the CPUs, and excuses at most half of the period.
+The report gives their sum. `slipstream-lab chaos` counts all time.

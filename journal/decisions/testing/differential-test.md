@@ -64,3 +64,13 @@ Seeds 10000 to 10195 on both sources, alternately on 15 and 18: 392 episodes, 54
 
 Seeds from 61000 (18, almost only pgoutput, on 72329a0), 62000 (15, wal) and 63000 (18, wal): 92 episodes finished, and none failed.
 The runs were stopped before their end, so the answers and refusals were not totalled. The seeds that are open above were not run again.
+
+## Resulting rules and constants
+
+An episode has about 300 generated statements and two seeds, one from the primary and one from a peer. After each round, four roles run the same queries on a standby and on each replica.
+The answers must be equal, or both errors, or the replica's a refusal (`55000`). The test fails above 10% of refusals, on a further seed, and if Slipstream makes a statement fail on the primary.
+An answer also counts as equal if the standby gives it with another scan method. A failure prints the primary's statements.
+A second test reads nine kinds of migration through a held cursor, and through statements that are prepared before and just after them.
+A third runs generated migrations beside their dashboards, and kills a node during one.
+
+- **`go test ./test/schema -run Regression -v -regress-dir /usr/src/postgres/src/test/regress`.** PostgreSQL's own regression scripts, which must be of the same minor version and readable by the server. It compares every table and view with a replica's, and fails on a difference, on a refusal that is undocumented or that `preflight` omits, or if under 85% match.
