@@ -39,3 +39,21 @@ A superuser's access was a membership in `slipstream_superusers`, which its memb
 For `SET ROLE`, a superuser joins a role that is a member of all roles. The first version avoided the cycle, and so could not `SET ROLE postgres`. It also granted that role
 to itself, which the test noticed only because it counts seeds. The row is now inserted directly. A superuser with an ordinary member does not join, because that member could then assume every role.
 `pg_has_role`, which policies use, is redefined to account for superusers and proxies.
+
+## The rules in detail
+
+The rules change when the primary reloads, and stay if the reloaded file is invalid, empty or missing. If a replica has never received a valid file, or Slipstream's role may not
+call `pg_hba_file_rules()`, the primary's roles are refused and `status` says why. The rules do not apply to `slipstream_reader`.
+
+The replica's table `slipstream.object` holds the rules. Only superusers of the primary can read it, and members of `pg_read_all_data` that may call `pg_hba_file_rules()` there.
+
+A role can log in directly after `CREATE ROLE`: unless the replica is over 1 s behind, the first login of each address and role waits up to 1 s for it to catch up.
+That wait and the SCRAM salt do not show whether a role exists, except to an address from which it has logged in.
+
+PostgreSQL shows only what its files contain. So a replica follows `pg_hba.conf`, its `@` files and a deleted custom parameter as a standby does that is cloned at one of these moments:
+
+| Moment | It reads |
+|---|---|
+| A seed from the primary | `pg_hba.conf` |
+| The first set-up | The parameters |
+| A relay sees a reload or a restart, which is at once unless all relays are down or behind | Both |

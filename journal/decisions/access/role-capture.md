@@ -39,3 +39,17 @@ No snapshot has a commit's rows without the role changes before it: a replica pu
 probe.
 
 During an uninterrupted series of role changes, a relay locks their catalogs for one capture every 250 ms. If an open transaction has changed a role, it instead delays the others for about half a second at a time. If its role is neither a superuser nor, from PostgreSQL 17, a member of `pg_maintain`, replicas are stale until the series pauses.
+
+## Privileges on a replica in detail
+
+- A superuser of the primary can read every table, run every user-defined function and `SET ROLE`, but is no superuser on a replica.
+  While it has a member that is no superuser, it can `SET ROLE` only to roles that it was granted.
+  From PostgreSQL 15, it and its functions can set the `log_` parameters except `log_min_messages` and `log_error_verbosity`, `lc_messages`, `temp_file_limit`, `session_replication_role`, `plpgsql.variable_conflict`, `compute_query_id`, `track_functions` and `track_io_timing`.
+- A member of a superuser role inherits that role's objects, grants and policies, and nothing else. The replica copies them to a role
+  `slipstream_role_<OID>_privileges`, which shows in the catalogs.
+  It needs `SET ROLE` to read `pg_authid`, or a table of the superuser that has a restrictive policy or one that fails for it, as by recursion.
+- Of the built-in roles, only `pg_read_all_data`, `pg_signal_backend` and the monitoring roles are granted. A member of another one inherits only its grants, policies and memberships.
+- Grants and revocations on catalogs, `information_schema`, types that `PUBLIC` may not use, languages and built-in functions are followed, except a grant on a function that is restricted by default, such as `pg_read_file`.
+  So are those on parameters, by the next heartbeat, except developer options, paths and preloaded libraries.
+- `CREATEDB`, `CREATEROLE` and `REPLICATION` have no effect. They show in `pg_roles`, `pg_user` and `pg_shadow`. Reading them in `pg_authid` is [refused](../../../docs/catalogs.md).
+- A role whose name is invalid in the database's encoding cannot log in. A view, function or policy with such text, or a table with such a name, is refused.

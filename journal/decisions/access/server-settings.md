@@ -34,3 +34,9 @@ Role settings of the store's superuser pin every followed built-in parameter, so
 `standard_conforming_strings` is kept from running sessions: a backend reports the new value only after the next statement, which the gateway would already have split by the old rule.
 
 Planner settings at their defaults are not followed, so that a primary that was never tuned does not undo the store's `random_page_cost` and `work_mem`.
+
+## Without `pg_file_settings`
+
+If Slipstream's role may not read `pg_file_settings`, as on a managed service, the server's custom parameters are not seen. A parameter of the first row
+that this role sets for itself then hides the server's value, which counts as one that the replica cannot take. So it does, until the next reload, if its file has an edit that the primary has not loaded.
+Neither happens if `pg_hba.conf` admits that role's physical replication connections, over which a relay reads the value.

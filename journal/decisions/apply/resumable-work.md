@@ -104,3 +104,15 @@ One kill before the commit of 14M inserts, under that load, kept 12.6M of them, 
 
 A catch-up commits its rows about every 2 s, and resumes after a restart or a power loss by reading its transaction from a relay again. The table is copied instead if no relay has
 those rows, if an enum label is renamed meanwhile, or if three attempts make no progress. A catch-up, and a copy above 16 MiB from the primary, continue after a rename, a new owner or default, `DROP NOT NULL`, or a new column that is NULL or a constant of a built-in type. After most other changes of its columns or parent, such a copy keeps its rows and continues on a new snapshot, while a catch-up is replaced by a copy. A copy that fails twice leaves its indexes to the background. A later `TRUNCATE` usually ends a copy and makes the table ready. Two catch-ups and two copies can run at once, and beside them a copy of tables up to 64 MiB.
+
+## The rules in detail
+
+Workers save their work on an open transaction as [segments](../../../docs/architecture.md): first once one has spent `--segment-interval` (30 s) on it, or a sixth of that if it has 12 million row changes.
+They then save after each eighth of the time so far, at most every 1.7 s, and also just before the watchdog restarts the store. A restart, a crash or a power loss repeats only the later work, after the relay has sent the transaction again.
+
+| Case | Effect |
+|---|---|
+| The transaction changes a saved row again | Its later rows wait for the commit, and their table catches up if they are many. If they exceed a quarter of the earlier ones, it is applied again from its start. Either can make the table unreadable for as long as those rows take. Use `--segment-interval 0` for such long jobs with a second pass. |
+| It is writing many rows twice before the first save | Nothing is saved until as many changes have followed the last such row as precede it. |
+| It has rows for a [shadow table](../../../docs/bulk-jobs.md), or rows that wait for its commit | No work from the first such row on is saved at intervals. |
+| `--segment-rows N` | Workers also save after N row changes for every four of them. |

@@ -57,3 +57,22 @@ affects only through a type is now examined again by a relay after the commit, w
 
 `pg_restore --clean` once failed right after a restore with `--disable-triggers`. By the logs, the relay had found no restore and then repeated its set-up for that harmless change, which created again what the next restore had just dropped.
 A repeated set-up now looks for a restore again just before its commit.
+
+## Set-up, repair and teardown in detail
+
+Give `preflight` the relays' `--source` and `--keyless-tables`. It names the source with its reason and measured load. It runs a replica's checks of generated columns and
+partition keys in a transaction that it rolls back. It cannot see what depends on rows or on a replica's libraries, so it lists the other tables with stored generated columns as still to be checked.
+
+| Object | Purpose |
+|---|---|
+| Publication `slipstream_wal` | It sends nothing, and lists the [tables that only the decoder delivers](../../../docs/wal-decoder.md). |
+| Publications `slipstream_staging_1` to `16` | Each lists the new tables of one open transaction, which so [delays no other](../../../docs/schema-changes.md). The last four instead keep the tables whose rows include their [stored generated values](../../../docs/replicated-objects.md), also, from PostgreSQL 18 on, under `REPLICA IDENTITY FULL`. |
+
+An upgrade during a dump creates the staging publications after that dump.
+
+It drops this database's slots, also on the standbys of the DSN, then the event triggers, the publications and the schema. Last it resets the [replica identities](../../../docs/keyless-tables.md) that Slipstream has set; if a table stays busy, it fails and must be run again. A schema that holds objects of yours remains with those. Before it drops the schema, it waits up to 10 s for running DDL, and otherwise fails and must be run again. It needs no relay. A running
+relay is disconnected and reported, but prepares the primary again, so stop the relays first. Slots of a Slipstream
+installation in another database of the server are kept if the role can connect to that database, or if this database is a copy of it.
+
+A second after an alteration, a relay repairs the objects, waits for the write transactions that are then open, and starts a new log.
+When a reload adds a wildcard to `synchronous_standby_names`, a running relay acknowledges no later commit, and disconnects within a second.

@@ -42,3 +42,8 @@ and `DROP STATISTICS` takes no lock that it waits for. Maintenance now drops a g
 Updating the row alone would not invalidate the table's cached list, and updating `pg_class` for that would race with a `GRANT`. Apply still replaces guards directly, when only readers and open streams can be planning, and both repeat.
 
 **Tests.** `TestBlockedBuildsDelayNoOtherTable`, `TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot`, `TestGuardIsRemovedWhileAStatementIsPlanned`.
+
+## The rules in detail
+
+A replica builds indexes in the background, at a low CPU priority, on up to half its CPUs (2 to 6 builds) and one at a time on each table. One build is reserved for tables up to 64 MiB.
+Together they use at most twice the store's `maintenance_work_mem`. A build waits for its table's open transactions, but for no reader, and starts again after DDL on its table.

@@ -29,3 +29,15 @@ It stays the default. Both halves of the guess were wrong here: the ranges of th
 
 The present build reaches about 8 points less than d656498, and a `min_lsn` read takes 1 to 2 ms longer (p99 12.6 to 13.7 ms against 11.0 to 12.0). The likely causes, not measured apart, are the names that a query now records for
 [scoped barriers](scoped-barriers.md), and the [check of capture](../capture/fail-closed.md) before each heartbeat.
+
+## The rules in detail
+
+A session that sends at least 200 queries a second for 0.1 s, each using at most 1 ms of its backend's CPU time on average, is pinned to one
+CPU together with that backend. That saves two thread wakeups per query. The pin ends within about 0.1 s when the session slows to
+50 queries a second or starts a longer query. `slipstream_gateway_pinned_sessions` counts these sessions.
+
+- A CPU with pinned sessions polls for their next query for up to 0.5 ms if the last one came that soon, and so shows as busy. It stops
+  polling while another thread needs that CPU, and never polls under a CPU quota.
+- Up to two busy sessions per CPU share three quarters of the CPUs. More use all of them, but at most `GOMAXPROCS`.
+- The replica doubles its `GOMAXPROCS` meanwhile, so that apply keeps its threads.
+- Pinning needs `sched_setaffinity` on the store's processes: the same user, or `CAP_SYS_NICE`. Without it the replica logs a warning and serves unpinned.

@@ -19,3 +19,11 @@ pays for one, and is refused while the primary is unreachable. `slipstream.confi
 
 Not covered: an old primary that still commits heartbeats (split brain), and a function that assigns the LSN that the
 session already has, if the new timeline has a write at exactly that LSN.
+
+## The rules in detail
+
+- That read takes at least one round trip through the relay and one commit on the primary, even if the write is old.
+  Concurrent reads share a heartbeat, and further reads under the same assignment need none.
+- It is refused while the primary or all relays are unreachable, whatever `max_staleness` says.
+- Behind a pgoutput relay or a following relay, it also waits for the snapshot with that heartbeat, which has the earlier role changes.
+- If the replica has reached the LSN, the read waits up to 250 ms for the heartbeat even with a shorter `wait_timeout`.

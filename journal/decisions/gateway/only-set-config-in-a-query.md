@@ -33,3 +33,31 @@ operator's default, and a repeated `PREPARE`. The first six pass with `set_confi
 A cursor over such a function now states its requirement at the `FETCH`, which is too late to choose the snapshot, unless it is `WITH HOLD`.
 
 **Limits.** The store cannot list placeholders, so a misspelled name is found in the source or the trace instead. The `SET` clause of an extension's function is missed if only a parallel worker calls it.
+
+## The rules in detail
+
+A transaction gets its snapshot at its first query, so state the freshness requirement before that. `BEGIN`, `SET`, `SHOW`,
+`SAVEPOINT`, preparing a statement, `FETCH` from a `WITH HOLD` cursor, and a `SELECT` of nothing but `set_config` calls on constants or parameters are not
+queries, and work on a stale replica. A stricter requirement that comes later is checked against the snapshot that the transaction
+already has, and counts from its own statement. A stated requirement that the snapshot has met stays met, also after `SET TRANSACTION SNAPSHOT` in another session.
+
+A driver's Parse message, `PREPARE` and `SET ROLE` wait for the requirement too, because they read the catalog. After `wait_timeout` they still succeed, but an error such as
+an unknown column becomes `72000`. So does each execution if the parameter types turn out to be outdated: prepare the statement again.
+A query with a stricter requirement checks the role again.
+
+[`slipstream default-staleness`](../../../docs/operations.md) lets an operator change the default at run time. It does not affect a session, role or
+transaction that sets `max_staleness` itself, and only `SHOW` reflects it, not `current_setting`.
+
+Each value counts, even if the query later replaces it or catches an error. If the snapshot misses it:
+
+- A transaction's first query runs again on a newer snapshot, unless it has already sent rows or a notice, or may prepare a statement, move a `WITH HOLD` cursor, use `dblink` or call `random` after `setseed`.
+- Otherwise the query ends with `72000`.
+- A sole call or `DO` block whose code only assigns settings for the session waits for its requirement, but succeeds after `wait_timeout` too.
+
+If a query fails whose own text calls `set_config` with a computed value of these settings, its error counts as a read under `max_staleness = 0`.
+
+| Instead of `set_config` | Result |
+|---|---|
+| A `SET` clause with any `slipstream.` name | The function is not replicated: a call gives `55000`, and `slipstream status` lists it. |
+| A `SET` or `RESET` command of one of the four settings | When it runs, the connection ends with `0A000`. |
+| Such a command with a misspelled name | A query that calls the function, or runs the command, gets `42704`. |

@@ -38,3 +38,10 @@ A second rule gave every reader the nice value 19 while the CPUs were saturated 
 | 40 clients that sum 5,000 rows | 82 / 259 / 399, at 3,280 | 50 / 190 / 244, at 3,320 |
 
 Apply kept up without it, presumably because pinned sessions share their loop's CPU time. The rule was removed.
+
+## The rules in detail
+
+Long queries yield the CPU to apply and to short queries. Once a transaction is 25 ms old, its parallel workers get a nice value of 10 more than the replica's,
+and so does its backend after another 10 ms of CPU time. That has no effect while a CPU is idle. The backend keeps its low priority until the session ends.
+
+Where the kernel groups processes by session (`sched_autogroup_enabled`, outside a control group with the CPU controller), an unprivileged replica can lower only ten processes a second.

@@ -31,3 +31,9 @@ The first guess was "every published one", because each is promised to be right.
 
 A replica that has counted as serving must be past the log's end at the first request. Without that, the replicas that have yet to reach the
 commit count as serving, and all get their turn.
+
+## The rules in detail
+
+When every replica has to seed, half of them go first. The others stay `stale` and serve their last snapshot to sessions that accept its staleness, until as many serve again as are seeding.
+That applies after DDL that a store cannot follow, a direct catalog write, or a lost slot or log. A replica stops serving at once if its snapshot may be wrong:
+after damage, an interruption of capture, a lossy failover, or a gap across a restart of the primary. A waiting replica that is restarted seeds at once, and one whose seed has failed gives up its turn. After a restart of the relay, more than half may seed.

@@ -58,3 +58,28 @@ The goal was a lag under 2 s within 5 s of the promotion. One relay is down duri
 
 The first three ended with equal tables and no seed. In the last the CPU was saturated, the update took over three minutes, and the three copies of the data and their WAL filled the 24 GB before the second switchover.
 So the full rate and the full transaction were measured only apart. pgoutput was not timed.
+
+## The rules in detail
+
+List every server that can become the primary, in the DSN of each relay and replica. Each connection goes to the one that is not in recovery and has the latest timeline.
+A host that does not answer delays it by at most 250 ms, and the first connection of a process by another second.
+
+**Nodes never return to an earlier timeline**, even if only a former primary answers. A relay asks the listed standbys before each heartbeat, and follows one that is promoted
+while the old primary still runs. So remove a standby from the DSNs before you promote it for another purpose. To return to an earlier timeline on purpose,
+as from a disk copy that predates a promotion, restart all nodes with empty data directories. A node whose store or log never was on the later timeline
+forgets it at a start whose `--primary` and `--relay` list none of the servers that reported it. A replica keeps its store while its relay is on a later timeline than its `--primary`.
+Of two primaries with one timeline number, a relay returns to the one that it has left only if that has its whole log. Remove the other from the DSN to override this.
+While both answer, replicas keep their stores, and seeds, copies and `verify` do not read either.
+Nor does a relay return to a host that it has left for another system, such as a restored dump, while the DSN lists both. Stop the former one: a replica that reaches it first cannot seed or copy.
+
+| Source | Slot on a standby | The standby needs |
+|---|---|---|
+| wal | A physical one, advanced every second. It does not hold back vacuum. | `wal_level = logical` and `hot_standby = on`. Without `max_slot_wal_keep_size`, the slot is temporary and ends with the relay's connection. |
+| pgoutput, PostgreSQL 16 and later | A logical one, advanced every 5 to 30 s. Like the primary's, it holds back the vacuum of the catalogs. | Those three settings, and `hot_standby_feedback = on`, best with a `primary_slot_name`. |
+| pgoutput, 17 and later, with `sync_replication_slots = on` | PostgreSQL's copy of the relay's failover slot, once that exists. | PostgreSQL's requirements. `synchronized_standby_slots` keeps relays from getting ahead of the standby, and pauses them while it is down. |
+| pgoutput, 14 and 15 | None. Replicas seed again, unless a failover manager copies the slot. | |
+
+- A new slot is ready when the transactions that were open at its creation have ended.
+- After a promotion, pgoutput decodes the WAL again from the start of the oldest transaction that was open, and at least the last 15 s or so. The WAL decoder reads only the last seconds again.
+- The WAL decoder also continues on a standby without a slot, such as one behind a virtual address, if that still has the WAL. This is not guaranteed.
+- Relays drop a standby's `slipstream_*` slots once the primary lacks them, and advance or drop those of a former primary. The logical slot of another relay is dropped there after lagging for 3 minutes.

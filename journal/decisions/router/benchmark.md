@@ -38,3 +38,19 @@ PgBouncer reached 15,626 to 15,963 reads a second, with 302 to 319 errors.
 
 With `--primary`, which adds the lexer, one thread did 22,664, 23,312 and 23,459 queries a second, and PgBouncer 20,182, 23,755 and 20,782 in the same runs (`router-cost --duration 15s`).
 Those runs have under 100 reads after a write each, too few for a p99.
+
+## The figures that the manual gave
+
+With PostgreSQL 18, three replicas and all clients on one 32-core virtual machine. The ranges are of three runs of [`bench router-cost` and `bench router-faults`](../../../docs/benchmarks.md).
+
+| Work | Router | PgBouncer 1.18 with HAProxy |
+|---|---|---|
+| Point queries a second on one thread, with `--primary` | 22,700 to 23,500 | 20,200 to 23,800 |
+| The same on four threads | 50,000 to 53,000 | |
+| Time added to a query | 158 to 204 µs | 144 to 203 µs |
+| Resident memory for each of 19,000 idle clients without TLS | 16 kB | |
+| Failed reads while replicas are cut off, killed, paused and restarted under the full write load | 0 | 302 to 329 |
+| The slowest read in those runs at 20,000 reads/s; the p99 | 0.53 to 0.85 s; 73 to 194 ms | Saturated at 16,000 unprepared reads/s |
+| Reads a second of 50,000 offered, which saturate the machine | 36,000 to 41,000 | 16,000 to 17,000 |
+| A read after the session's own write: p50, and the slowest of under 100 | 2.6 to 3.3 ms, 8 to 13 ms; beside 1,000 writes/s 3.3 to 4.3 ms, 13 to 20 ms | |
+| Another connection's read beside 1,000 writes/s of its role, p50, with `--read-your-writes session` and `role`: `go test ./test/router -run XXX -bench ReadYourWrites` on three busy cores | 1.3 to 1.9 ms, 6.0 to 6.2 ms | |

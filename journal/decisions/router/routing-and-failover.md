@@ -72,3 +72,29 @@ On one core of a busy machine, alternating with PgBouncer 1.18 in front of the s
 
 One client had 0.386 ms through the router, 0.364 ms through PgBouncer and 0.231 ms directly, in one run each. System calls are 64% of the router's profile, and the two writes 51%.
 Go's scheduler is 14%, which an event loop like the gateway's would save. 19,000 clients took 14 kB each, and 90 s to log in 12 at a time, because each login starts a backend.
+
+## The rules in detail
+
+The router probes each replica every 50 ms. A transaction goes to a replica that meets the session's [`max_staleness`](../../../docs/reading.md), and among
+those to a near and lightly loaded one: beyond the first, each millisecond of round trip counts as one more running transaction. A session stays while its replica
+is fit and has a free connection. About once a second it may move to a less loaded one, so a replica that returns gets its share within seconds.
+
+**A session's reads never go backwards.** A replica answers only once it has the newest position that the session has read, and waits for that
+for `wait_timeout` or at least 1 s. This needs no heartbeat, so it also holds while the primary is down. If a failover or a restore of the primary
+has lost what the session has read, the session ends with `08007`. So does one for which no replica can prove otherwise: all were seeded again while it was idle, or none that had its last read
+has returned since the primary's restart.
+
+A request is repeated at most three times after lost connections, and twice after refusals that took over 100 ms. It reaches at most two stores
+that crash during it. All requests together get 500 repetitions a second for each kind of fault, after a burst of 2,000.
+
+With or without that flag, a read gets `72000` at once if its replica has had no heartbeat for longer than its `max_staleness` plus its `wait_timeout`.
+
+| State | Treatment |
+|---|---|
+| Settings, also custom ones and those that functions assign; `SET ROLE` | Follow the session. |
+| Prepared statements, from the protocol or from `PREPARE` | Follow the session, and are prepared again with the role, `search_path`, time zone and formats that they had. One that has become invalid or has other types is dropped, and gives `26000`. |
+| A `WITH HOLD` cursor | Pins the session to its connection until it is closed. |
+| `setseed`; `dblink`; `PREPARE` inside a function; a `SET` command in a `DO` block, or one whose name a function computes or writes with comments or escapes | Pins the session for good. Use `set_config` instead of such a `SET`. |
+| Any other dynamic SQL, and functions in languages other than SQL and PL/pgSQL | The connection is shared with no other client, but the session can move. |
+
+- Types have [the primary's OIDs](../../../docs/catalogs.md). A session that has read `pg_type` never moves to or from a replica that lacks them, and ends with `57P01` instead. With `--primary`, a session that uses other types than the built-in ones or `READ ONLY` transactions avoids such replicas. Other OIDs are each replica's own: a session that has read them from a catalog stays on its replica for 10 s.

@@ -63,3 +63,25 @@ batch interval of 5 ms and more. Starting a batch at once for a waiting reader w
 `pgbench -N -M prepared -c 8`, alternating on the same three cores: 3,255, 3,190 and 3,354 transactions a second directly, and 1,944, 1,887 and 2,276 through the router.
 
 With the relay paused for 15 s and four clients on each router: 0 of 7,203 reads failed with `--outage-staleness`. Without it 4,410 of 6,812 did, in a median of 0.6 ms, and 5 waited for over 0.5 s.
+
+## The rules in detail
+
+| Runs on the primary | |
+|---|---|
+| An explicit transaction | Unless its `BEGIN` has `READ ONLY`. A transaction never moves between the primary and a replica. |
+| A statement that evidently writes | Also a function whose source does, `CALL`, `DO`, `LISTEN`, `COPY FROM`, row locks, `WITH HOLD` cursors and fast-path calls |
+| A statement that a replica [refuses](../../../docs/reading.md) with `25006`, `25001`, `2D000`, `0A000`, `42501` or `55000` | Such as dynamic SQL that writes, or an unreplicated table. Not a table that catches up, and not after 256 KiB of the result. |
+| A function that has an exception handler and may write; a read of a sequence; `dblink`; anything else that would [pin](../../../docs/router.md) the session to a replica | |
+| A query of a catalog; `SHOW` of a transaction mode | A replica answers while the primary is unreachable. |
+| `SET`, `SELECT 1`, an empty query or another statement that reads no data | Only if it would wait for a replica, and names no `slipstream` setting. |
+
+| State on the primary | Treatment |
+|---|---|
+| Settings, `SET ROLE`, prepared statements | Follow the session in both directions. A statement that no replica can prepare is unknown inside a `READ ONLY` transaction (`26000`). |
+| A statement that was prepared beside a temporary table, or is invalid outside its transaction | The session keeps its connection. |
+| Temporary objects, advisory locks, `LISTEN`, `WITH HOLD` cursors | All the session's statements run on the primary while one exists, and for up to 1 s afterwards. It keeps its connection, and ends with it. |
+| `setseed`, `dblink_connect`, `LOAD`, `DO` in another language than PL/pgSQL, a setting whose name is computed | The same, for good. |
+| A setting that only a superuser can assign | All the session's statements run on the primary. |
+| `currval`, `lastval` | A session keeps its connection from its first call on. Before that it loses the values (`55000`) only if `--primary-pool-size` is exhausted. |
+
+A connection passes to another client only when that limit is reached, and is reset first. What only a library in C remembers passes with it. One that has run a function in another language than SQL, PL/pgSQL and C is never shared.

@@ -115,3 +115,26 @@ Nothing above 4.3 GB was run. These are estimates.
   that across a restart. Refusing only the peers with the same system identifier was rejected, because logical seeds pass rows on too. The cost: if a whole fleet finds wrong rows, all its seeds read the primary.
 - **An outage of the primary deleted an interrupted clone.** Every peer is stale then, and the wait for the peer expired. Only the time in which a relay follows the primary counts now.
 - **A new fleet did not clone.** Replicas that waited for the primary took a logical seed from the first peer. They now start over once.
+
+## The rules in detail
+
+| The peer needs | Remark |
+|---|---|
+| The same `--relay-token-file` | Without a token: the same machine and account |
+| The same architecture and PostgreSQL major version, and no newer Slipstream | Release bbbd2b3 serves no clones. |
+| The same versions of the C library, ICU, collations, extensions and PostGIS's libraries | They are compared after the transfer. From 16 GiB on, those that an empty store knows are also compared before it. |
+| The same `--include-table` and `--exclude-table` | |
+| The primary's OIDs for its types, and a staleness under 10 s | |
+| 16 MB WAL segments, if the new replica sets `min_wal_size` or `max_wal_size` | |
+
+A peer serves one clone at a time, and further replicas wait for any free peer. Each clone becomes a peer, so the fleet doubles in each step. Behind a following relay without a serving replica, they wait for the first one's seed, unless they have table patterns or that seed fails.
+
+- It holds no snapshot, and runs one checkpoint for each round of the clone.
+- While its staleness exceeds 0.5 s, it sends only 20 MB/s, except in an outage of the primary.
+- It keeps at most 8 GiB of WAL for a clone, and at most a third of its free space. It keeps that for 10 min after the other replica has gone.
+- It compresses the blocks, on up to half of its cores, while the network is slower than that. A clone has 8 connections, and up to 40 over a long round trip.
+- Every page's checksum is verified. A peer that finds a zeroed page or a truncated file seeds itself.
+
+A page of zeros has no checksum, and can be unused or damaged. So the new replica reads the smallest complete B-tree of each table that has one, and copies the table from the primary if an entry names such a page, or if the table has no such index.
+
+A clone saves its progress every 2 s, and continues after a kill or a power loss of either replica. It waits for a lost peer as long as the transfer has taken, from 10 s to 10 min, not counting the time in which no relay follows the primary.

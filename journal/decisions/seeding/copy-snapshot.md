@@ -45,3 +45,17 @@ tables to later copies, but those would wait for a slot in turn. Only transactio
 A replica copies the tables in parallel from a snapshot with a known position: a peer replica's published snapshot if there
 is one, or else one of the primary: a temporary slot's, or an ordinary one in which a relay finds a prefix of the commit order. The relay retains its log meanwhile. A single table can also be copied from an
 ordinary snapshot if the primary's locks and the log prove that no commit on that table overlapped it. It catches up separately, and then joins the leader.
+
+## The rules in detail
+
+A copy needs a snapshot whose position is known. A temporary slot supplies one after every open write transaction has ended. After 0.5 s the replica also takes ordinary
+snapshots, until a relay finds that one sees a prefix of the commit order. That waits only for these transactions:
+
+| Open transaction | Why |
+|---|---|
+| For a table copy: a writer of that table that was open when the copy began | It can predate the DDL that requires the copy. |
+| For a seed or `verify`: DDL, a holder of `ACCESS EXCLUSIVE`, or a writer of a table with an enum or composite column that was open when it began | Its rows or descriptions can have an earlier format of a type. |
+| One that the relay is not streaming (under about 8,000 rows, 2 MB and 0.3 s of writing), while it is prepared, or runs a statement and waits neither for a lock nor in `pg_sleep` | It could have committed without being visible yet. |
+
+The ordinary snapshots need a relay that is streaming. The DSN's user needs `pg_read_all_stats` to see that another user's session is idle.
+Without them a table copy still needs no slot if its table has a moment without a running write or commit.

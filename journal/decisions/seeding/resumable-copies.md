@@ -88,3 +88,16 @@ An uninterrupted seed took about 6% longer in the mean, which is less than the s
 
 **For 5 TB**, by extrapolation from 20 s of copying for 8.3 GB: 3.3 hours, 40 snapshots and 3,000 pieces. A crash costs a piece, its checkpoint, and a repair of the keys that were written since the last snapshot.
 These steps still read a whole table in one transaction: an index build, the merge, the rebuild of the TOAST index, and the check of generated values and type modifiers. In a table copy, that check holds the snapshot.
+
+## The rules in detail
+
+A seed records its progress every 4 s, and a table copy after each `--copy-range-bytes` (16 MiB). After a crash or restart of the replica, a relay or the source, both continue on a new snapshot, and repeat the index builds that were running.
+
+| Event between two snapshots | Starts again |
+|---|---|
+| The source of a partly copied table has rewritten, truncated or altered it, or is a peer that has restarted or is gone | That table |
+| A partly copied table is written, and has no key of integers, `numeric`, `boolean`, text, `bytea`, `uuid`, dates, times, network addresses or enums | That table. It keeps its snapshot beyond `--copy-snapshot-age`. |
+| DDL changes a table after a seed's first snapshot | That table, as a table copy after the seed, unless the seed has it from that first snapshot |
+| The relays lack the log since the first snapshot, the primary has lost a snapshot's commits, the store's files are lost, or `--include-table` or `--exclude-table` has changed | The seed |
+
+A partly copied table from the primary waits for the primary.

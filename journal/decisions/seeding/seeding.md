@@ -100,3 +100,19 @@ The price is that a replica that stays more than 5 s behind cannot copy from the
 
 The same runs copied tables twice without any DDL. A table's version included its `pg_class.xmin`, which changes when the peer adapts its fillfactor. It now has the name
 and the file number instead.
+
+## The rules in detail
+
+A replica seeds itself when its directory is empty, damaged or too far behind, and after a database that is not UTF-8 gets a name that is not ASCII. It copies from a serving replica if the
+primary DSN's user and password work at that replica's gateway, and otherwise from the primary. So does a table copy, unless no peer has the table or `resync` requested it.
+While either waits for the primary it keeps asking the peers, and takes the source that is ready first. A seed uses no peer of a newer PostgreSQL major version.
+Peers come from the replica's relays. With `--seed-method primary`, a seed uses none.
+
+It keeps its store and reports the cause after a wrong file mode or owner, a missing library, a bad `--store-setting`, an older `--pg-bin`, or a `--relay` of another database than `--primary`.
+If DDL commits while a seed reads the primary's definitions, the replica serves no read, at any staleness, until it has applied that DDL. A failover that loses it causes another seed. So can a rename, a drop, or DDL that makes it refuse a view.
+A seed or copy repeats a connection attempt that times out for up to 15 s, except its first to a peer.
+A table copy first waits up to 30 s for the replica to be fresh, and starts over if apply has not reached the primary's snapshot within 5 s.
+A copy or a catch-up ends, with `40001`, an open transaction whose lock on the table blocks it.
+
+A seed fails at its start, as with a full disk, if the source's statistics show that the rows and their primary keys exceed the free space. It does not check a store in memory, Btrfs or ZFS.
+A copy of a table above 16 MiB builds the plain B-tree indexes, except the key's, after its last row.

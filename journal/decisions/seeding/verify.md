@@ -28,3 +28,12 @@ With the replay removed on purpose, the end-to-end test fails on both sources.
 The stress test found that apply terminates a verifying session whose lock delays a schema change, and that a session which is sending
 rows then ends with a bare EOF and not with SQLSTATE 57P01. Both now repeat the attempt. With DDL about twice a second, up to 19% of
 tables ended as `unverified`, and none as `different`.
+
+## The rules in detail
+
+`verify` compares both sides at one position while writes, apply and reads continue. It reads each table from the primary
+once, or twice if it differs, and names up to 100 keys for each. After `--copy-snapshot-age` it continues at a later position. A table above 4 GiB is compared in ranges of its key for that,
+if the key begins with an integer, `uuid`, date or timestamp. A row whose key changes meanwhile can be compared twice or skipped. Any other table holds one snapshot while it is read.
+
+It also compares columns, partitions, views, functions, operators, casts, types with their constraints, collations, text search, extensions' versions, owners, privileges, policies, roles, and the [settings](../../../docs/access.md) that change results.
+With table names it compares only those tables' definitions. It skips what the replica refuses or `--store-setting` overrides, indexes, defaults, passwords, `pg_hba.conf` and built-in objects,

@@ -144,3 +144,9 @@ An attempt to get a wrong enum label that way failed.
 
 No connection can pass that transaction. The relay retried for good, with the error in its status, until the slot exceeded `max_slot_wal_keep_size` and all replicas seeded again. It now declares the gap
 after three equal internal errors at one position. Other error classes are still retried: their causes, such as a missing function, would recur with a new slot.
+
+## The fallback after a decoding error
+
+Before 14.25, 15.20, 16.16, 17.12 and 18.7, pgoutput can fail with `unexpected duplicate for tablespace` on a transaction that rolls back DDL to a savepoint and then runs more DDL.
+Replicas then copy the tables that it wrote. That needs version 15 or later, and a physical replication connection in `pg_hba.conf`.
+Otherwise, after three equal internal errors at one position, the relay logs the reason and starts a new slot, and replicas that no other relay covers seed again.

@@ -186,3 +186,13 @@ Other scenarios at that time. † marks a still earlier build. The drain reached
 | `long-reader` † | 26 / 125 / 264 | 1 replica, ten minutes |
 | `kill-relay` § | 24 / 210 / 419 | No read refused |
 | `kill-replica` § | 37 / 2,143 / 4,524 | Under 2 s again after 12.6 s. A crash of its store takes [longer](../../../docs/guarantees.md#limits). |
+
+## The rules in detail
+
+After a crash the store serves as soon as the WAL is replayed, on a new timeline, and writes its checkpoint in the background.
+
+| Situation | Effect |
+|---|---|
+| The WAL waits for the disk | The checkpoint pauses, so that apply does not. |
+| The disk wrote less than 256 MiB/s at the replica's first start | `wal_buffers` is a sixteenth of the memory, up to 1 GB, for the page images that follow a checkpoint's start. Each start takes up to 0.5 s longer. Of several replicas on one disk, only the first gets them. Delete `disk.json` to measure again. |
+| The disk is too slow for the checkpoints of scattered updates: one was 10 s overdue, or the WAL has waited for 2 s at under 160 MiB/s | Checkpoints take a tenth of the time, or more to keep the estimate under 28 s, so a hang can take longer than 10 s, and recovery longer than 60 s. The disk is measured again after 30 minutes. |

@@ -78,3 +78,36 @@ On 8 cores with 15,000 bookings/s and a 3M-row rebill, alternating:
 
 Memory gains no lag there, so `auto` is disk for a lone replica. A cluster chooses memory from three replicas on, where [a shared disk first delayed the primary](store-checkpoints.md). That number was not measured on both media.
 Under this load a move of 2 GiB to disk refused reads for 3.3 s, and a loss of the files for 8.4 s.
+
+## The rules in detail
+
+One replica on 8 cores with `bench --replicas 1 --rate 15000 --rows 3000000`, three runs of each medium. [Performance](../../../docs/performance.md) has twelve replicas.
+
+| | Disk | Memory |
+|---|---|---|
+| Lag, p99 | 27 to 38 ms | 32 to 47 ms |
+| Disk writes | 35 to 44 MB/s | 4 MB/s; 7 in a run with a new image |
+| Memory for the files | Only the page cache | 1.8 GiB |
+| Reads refused after a loss of the files | | 8 s; 42 s at 40,000 bookings/s, just before an image is due |
+| Reads refused during a move to disk | | 3.3 s |
+
+| Event | Result |
+|---|---|
+| The replica or its store crashes | The files remain, and recovery is as on disk. All pages are verified first, and a torn one causes a restore. |
+| Power is lost, or the files are deleted or damaged | A *restore*: the replica unpacks the image and replays its own log. It needs no other node, and answers nothing until it has reached the log's end. No image replaces the last one while a page is missing or zeroed. The fourth damage of one file causes a seed. |
+| A clean stop | It writes a last image, for at most 20 s, and leaves nothing in memory. The next start is a restore. |
+| A killed replica does not return | Its companion process, `slipstream reclaim-store`, deletes the files after 2 minutes. If that was killed too, the next replica that starts on the machine does. |
+| The image or the log is damaged | They are written again if the files are still in memory. A missing or truncated file is noticed within 2 s. A clean stop verifies their checksums, and if that fails leaves the store on disk until the next start. Otherwise the replica seeds, and `seed_reason` names the file. |
+| The disk is full or stalls | `durable_lsn` stops. Apply stops when 64 MiB of the log wait, or earlier with the state `disk_full`. |
+| A restart with another `--store-medium` | The files move, without a seed. |
+
+`durable_lsn` is what the image and the log can restore. A table copy is not in the log, so `durable_lsn` and `resync` wait for an image after one. So does a replica
+after a crash, which reports the end of its previous log meanwhile. Background indexes and changed options are applied again after a restore. A table whose copy or catch-up had not ended by `durable_lsn` needs another node, as on disk.
+
+A tmpfs counts as at least 2 GiB in these shares. A move copies the files while the store serves, waits up to 90 s for the end of a large transaction or table copy, and then restarts the store,
+which ends its clients' sessions. The stores of one machine move one at a time, until the others fit. A seed that does not fit starts again on disk.
+
+The log holds the relay's compressed frames as they arrive, and is synced every 200 ms, off the path of a commit. The image is an online backup of the store in blocks of 8 MiB,
+of which only the changed ones are written. A new image replaces the old one atomically. The log before it is then deleted, except for the transactions that are still open. [Formats](../../../docs/formats.md) has the files.
+
+An image is due when a replay would take an estimated 25 s on up to four cores. A transaction that is open at an image is replayed whole, so a very large one lengthens a restore until the image after its commit. The replicas of one machine write theirs one at a time, in child processes with a low CPU priority.

@@ -60,3 +60,7 @@ Lag was 9 / 26 / 144 ms (p50 / p99 / max), and its maximum in each 10 minutes wa
 Lag and memory levelled off. The shipments made one late step, from 1.6 to 2.3 times the primary's size, at the end of the only snapshot that overlapped four rebills. The store does not return that space.
 **The customers had not quite levelled off:** at 3.6 times the primary's size they still grew by 1.7 MiB in 10 minutes, against 6 early in the run. The other tables stayed within 8% of the primary's, and the store's WAL under 1.3 GB.
 The run was not repeated after large tables had been left to autovacuum.
+
+## The thresholds
+
+- A table of up to 500,000 rows is vacuumed as soon as a fifth of its rows, and at least 10,000, are dead and no reader needs them. Larger ones are left to autovacuum.

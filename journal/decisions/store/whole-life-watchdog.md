@@ -50,3 +50,20 @@ The slow disk was not measured again.
 
 Locating an ordinary snapshot needs transaction ids, which only a relay that reads the primary has. Putting them into the log would cost bytes at each commit and a new format.
 A follower forwards the request instead, and also offers its upstream's peers if it has none.
+
+## The rules in detail
+
+| Observation | After | Action |
+|---|---|---|
+| A process is stopped by a signal | 0.25 to 1.5 s | `SIGCONT` |
+| A process stays stopped by a tracer, or frozen by a version 2 control group | 0.75 s | Kill and restart the store. A checkpoint runs first, for up to 2 s, unless it blocks. |
+| Apply makes no progress, and no process of the store waits for the disk | 5 s | Roll back uncommitted work. Kill and restart the store if its sessions do not end within 1 s. |
+| Apply waits for a lock of a terminated session that does not end, as during JIT compilation | 5 s | Kill and restart the store |
+| The store's start, its postmaster or a flush is idle without an answer | 5 to 6 s | Kill and restart the store. Each further attempt of a start gets twice the time. |
+| A background process or a session of the replica's own, such as a copy's, sleeps outside PostgreSQL's waits, or waits for a lightweight lock while the whole store is idle | 6 to 7 s | Kill and restart the store |
+| The store refuses new connections, for example because its socket is gone | 3 s | Kill and restart the store. If a resource or a library is missing, report `failed` and fail `/readyz` instead. |
+| Commits wait for one round trip of row statements | 4 s of CPU time (0.3 s within 5 s of a cancellation), and 0.1 s for each MB | Cancel it. The table of the running statement [catches up](../../../docs/bulk-jobs.md). |
+
+Any other work counts as progress, the replica's own too. For a process that does not block apply, the first two actions take 1 to 2 s longer, or up to 4 s with 500 clients.
+
+A restart ends all client sessions of the replica. Its crash recovery takes up to 1.6 times as long if the replica may not read the store's memory, as for root without `CAP_SYS_PTRACE`.
