@@ -74,3 +74,37 @@ and the whole stream: 10 to 22 s. It now also watches each worker's call. A work
 A disk wait of an unrelated process used to reset the count of idle periods, which under load postponed detection without limit. Such a period is now only left out.
 The store's crash recovery remains: a backend that holds row locks and takes no signal can only be killed.
 Its redo took up to 14.5 s, so the watchdog starts a checkpoint after 1.5 s without progress, and does not wait for it.
+
+## Resulting rules and constants
+
+- **`seeded.json`.** `database`, `postgres_bin_directory` and, optionally, `description_end`: the position before which the replica publishes no snapshot. Here and in `relay.json`, a name that is not UTF-8 is an object with the key `base64`. The file is written atomically after a seed is on disk, and removed before the next begins. Without it the replica seeds.
+
+- **`seeding.json`.** Exists while a seed can be resumed: the database, the positions of its first and latest snapshots, a heartbeat after the latest, the statements of its indexes, its table patterns, and counts of failures. It is removed before apply starts.
+
+- **`heartbeat.json`.** The history, position and nonce of the last heartbeat that the replica received, or after a seed of one that follows its snapshot. It is removed after `seeded.json`. A missing or torn file is ignored.
+
+- **`log-change.json`.** The first position of another pgoutput log, or 0 after a seed from a peer, until a later heartbeat is durable. No snapshot is published in between.
+
+- **`lineage.json`.** The primary's history and start time, written before any commit under them and removed after `seeded.json`. Without it, a replica accepts no router's session that has read elsewhere until a relay answers.
+
+- **`segments.json`.** A `value` and its CRC-32. For each open transaction it has the prefixes of its changes that are prepared, each with its segments and checksums, and its tables' revisions. A missing, damaged or outdated file costs only that work.
+
+A prepared transaction is named `slipstream-apply:INCARNATION:NUMBER:xid=XID`, where the incarnation is random for each run of apply. By the 64-bit transaction ID,
+which earlier releases omit, a listed transaction that is neither prepared nor committed counts as damage. Recovery commits the prepared ones that the
+latest row lists. It keeps the segments of streams that the replica's process still holds or `segments.json` lists, and rolls back everything else.
+
+A commit with prepared transactions also inserts its pending changes into `slipstream.pending`. The transaction that applies them deletes all rows, and recovery
+applies any that remain.
+
+Besides the primary's changes, a block can hold schema changes whose payload is `table action 1 ` and a JSON object. Each installs a shadow table or makes a table unavailable.
+Recovery drops the other tables of the schema `pg_slipstream`. Its materialized views hold the files of dropped tables for a moment.
+
+`slipstream.deferred_change` has one row for each commit in the deferred queue: its `position` as a `bigint`, and its deferred `changes` as one such block.
+Recovery deletes the rows after the store's position, and applies the others.
+
+A store without `slipstream.pending` is of release d656498. Before recovery, one transaction converts its column `incarnation` to `prepared_ids`, and its table `slipstream.deferred` to `slipstream.pending`.
+
+- **`prepared_ids`, `has_pending_changes`.** Those of its latest commit. Recovery commits the former. After a crash with the latter, the tables are copied.
+
+Inserts that commit before their slice also insert a row into `slipstream.undo`. Recovery deletes the user rows that it names if its position is after the latest
+one in `slipstream.progress`, and each flush deletes the rows of `slipstream.undo` that are decided.

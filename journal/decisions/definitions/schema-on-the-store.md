@@ -43,3 +43,20 @@ The remaining 11 ms per table are DDL and lookups on one connection.
 `pg_get_constraintdef` would avoid the evaluation, but `ALTER COLUMN TYPE` and `ATTACH PARTITION` would still parse and compare the constraints, and could fail. Before version 18 the same
 programs show a foreign key only if `relhastriggers` is set, which also makes `TRUNCATE` of the referenced table fail, and which `VACUUM` resets without a real trigger. Either would let display
 metadata stop apply, so both stay out. The conditions are in `describe.c` and `heap.c`; neither variant was run.
+
+## Resulting rules and constants
+
+| Object | On a replica |
+|---|---|
+| Schemas, views, functions, procedures, aggregates, operators, casts, enums, domains, composite and range types, collations, text search dictionaries and configurations, extensions | Replicated. A view, policy, function or cast that the store cannot create raises the reason when it is used. So does one that resolves to other objects than on the primary, or has `TABLESAMPLE ... REPEATABLE`. |
+| Indexes, `COMPRESSION`, comments on relations and columns | Replicated. |
+| Indexes that call a user-defined function | Replicated if the function is pure. |
+| Extended statistics, statistics targets, `n_distinct` | Replicated. A replica analyzes its own rows, and also its partitioned tables and inheritance parents. |
+| Keys, `CHECK`, `NOT NULL`, defaults, identity | Shown in the catalogs, and never enforced. |
+| Domain constraints | They hold in readers' casts, and fail softly where they do on the primary, as under `ON ERROR`. `\dD` shows each `CHECK` inside a condition that exempts apply. A table that travels as text, as with an `aclitem` or `isbn` column, is refused if it stores NULL in a `NOT NULL` domain. |
+| Triggers, rules | Left out. The primary has already run them. |
+| Sequences | Their values are read from the primary. |
+| Large objects | Reading them is an error. So is listing them if the primary has any, so `pg_dump` then needs `--no-blobs`. |
+| User-defined operator classes | Left out, with the indexes that use them. A query that sorts or groups a user-defined type by its default class fails. |
+| Foreign servers, base types outside an extension | Left out. Using one gives `42704` with that reason. |
+| Storage parameters, tablespaces | Left out. |

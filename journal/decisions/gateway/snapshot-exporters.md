@@ -24,3 +24,7 @@ snapshot after a withdrawal are ignored, because their positions may belong to a
 
 `max_staleness` is also met by a heartbeat that was requested after the read arrived. Otherwise a value below one
 heartbeat round trip could never be met, although such a snapshot holds everything that the client can know of.
+
+## Resulting rules and constants
+
+- **`store/data/pg_snapshots`.** While a store on disk runs, a symbolic link through an inherited descriptor to `/dev/shm/slipstream-snapshots-RANDOM`. It becomes a directory at a stop, or if an export fails there. Any replica's start deletes those of replicas that were killed over a minute ago.

@@ -63,3 +63,44 @@ point counted as closed; a stream commit sent before its replay had finished; re
 
 Found by reading, with a test added: a missing segment before the start was not noticed at recovery, and would have made a
 subscriber reconnect for ever.
+
+## Resulting rules and constants
+
+- **`timeline.json`.** The latest timeline that the node has seen, by system id, the hosts and relays that reported it, the last primary's address, and the hosts that it has replaced on one timeline or with another system. It rejects earlier timelines.
+
+- **`watermark.json`.** The latest value of the relay's counter on the primary. If the counter is lower on the same timeline, the primary has lost commits and the relay starts a new log. It is not synced.
+
+- **`followers.json`.** For the admin URL of each node that has followed the relay: the position after which it needs the log, and its seconds of absence. It is replaced atomically.
+
+- **`heartbeat.json`.** In a following relay, as in a replica: the last heartbeat that it received. It is written once a second, and not synced.
+
+- **`source/`.** The WAL decoder's `wal-checkpoint`, and its `wal-resume-point`, which only saves time. Each is the line `slipstream WAL checkpoint 3`, then a checksummed Zstandard frame with Go's gob encoding, and is replaced atomically. `wal-checkpoint.0` to `.8` are optional earlier checkpoints. On pgoutput, `role-hash.json` identifies the roles that replicas have. Without it the first commit is marked as a role change.
+
+- **`log/<offset>.segment`.** Frames, back to back. The name is the first frame's offset in hexadecimal. A segment ends after 64 MiB, or an eighth of the retention if that is less.
+
+- **`log/<offset>.summary`.** Optional, for a segment beyond the retention: its end, seek points and streams' frames. The relay starts without reading that segment.
+
+A chunk can follow commits that came after it in the WAL. A frame of kind `C` holds the commits and heartbeats of up to 2 ms (5 ms with 20 subscribers) or about 256 KiB. Any other frame holds one
+record. There is no index file: the relay verifies all frames at start and indexes their headers.
+
+| Finding | Action | Replicas that no other relay covers |
+|---|---|---|
+| Invalid frame in the last segment, at or after the checkpoint | Torn write: truncate. | Continue. |
+| Any other invalid frame, a missing segment or an invalid manifest | Start a new log at the checkpoint, on the same slot. | Those before the checkpoint seed again. |
+| The slot is missing, invalidated or ahead of the log | Start a new log, on a slot that covers the open transactions if there is one. | Seed again. |
+| The log goes past the point where the primary left its timeline | Truncate to that point, then check the slot. | Those past that point seed again. |
+| An earlier timeline of the same system | Wait for a primary on the latest one. | Go stale. |
+| `--primary` names another database, and the server still has the log's | Keep the log, and wait for a correction. | Go stale. |
+| Another system, a database that has replaced the log's, or a later timeline that does not descend from the log's | Start a new slot and a new log. | Seed again. |
+| A write or a sync fails | Write the same frames again from memory. Stop reading the primary when 64 MiB are waiting. | Go stale until the disk works. |
+
+A primary that is restored from a disk copy *without* a new timeline uses its positions again. So each commit has the time of its WAL record.
+A replication origin can make that zero or negative. It is then stored without its sign bit, and with bit 62 set.
+A relay starts a new log unless the primary has the log's last commit with that time, and refuses a subscriber with `history` unless the log has the subscriber's.
+A commit that another relay's log can lack is *optional*, and has its time negated: a stream that was wholly rolled back, and on wal one with only an undescribed catalog write.
+After one, a subscriber presents the negated time of its last other commit, which must also be the log's last other one through that position.
+
+The relay always keeps `--retention-bytes` of log, and beyond that what its followers need. Older segments that hold a frame of a stream
+that is open at the start of the log come on top. So a subscriber can join at every position from the start on, and an idle transaction keeps only its own segments.
+
+- **`undescribed`, `captured`.** A commit that changed catalogs without an event trigger, and the capture that covers it. With the scope `files`, a pgoutput relay writes both, around the commits that can precede a `TRUNCATE` or rewrite. In the WAL, such a `captured` only gives the relay a commit at which to end them.

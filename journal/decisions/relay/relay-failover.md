@@ -56,3 +56,41 @@ compression. Separate machines were not measured. Commits are batched for at mos
 
 The tests failed for each: a heartbeat that started before a request answering it; the commit at the joining position
 delivered again; no lineage check of the log after a failover (by timeout).
+
+## Resulting rules and constants
+
+- **`A` reply.** relay, once. JSON: a refusal (`unavailable`, `denied`, `gap`, `history`), or the primary's lineage and start time (the relay ends a subscription when that changes), the log's range, a bookmark, peers, the replica that seeds first behind a following relay, whether the source marks role changes, and whether the WAL decoder feeds the relay. 1 MiB.
+
+**Joining.** A bookmark is an incarnation, an offset and one offset per open stream. If the relay can continue from it,
+the client keeps its open streams. Otherwise the relay starts at the position and replays the streams that are open
+there. Replayed frames take turns with later ones, so commits do not wait for a large transaction's replay. A stream's own
+frames stay in order. A relay serves only while its source is connected.
+
+**Locating a snapshot.** A `locate` hello has the transaction ids of an ordinary snapshot of the primary. The reply has the position whose state it shows, or 0, and ends the connection.
+A relay keeps the ids of its last 131,072 commits or more in memory for this. A following relay has none, and forwards the hello over at most 8 hops.
+It also forwards a `hold` if it has no peer to offer. After a refusal, the client asks the next relay or waits for a slot.
+
+**Keeping the log.** Every 5 s, a node sends each of its relays a `retain` hello with the position after which it needs the log. The reply ends the connection.
+A `hold` keeps the log while its connection lasts, from the log's start or from the position of its reports.
+
+**Turns.** A replica repeats a `seed_turn` hello while it waits to seed or seeds. The relay counts it for 3 s, in memory.
+
+**Flow control.** The relay starts a frame only while it has sent less than the credit, which the client keeps 4 MiB
+ahead of what it has decoded. States therefore reach a replica whose apply is blocked.
+
+**Heartbeats.** A request is answered when a heartbeat that the relay started after the request arrives in the stream.
+A relay starts one 10 ms after the last for a request in an `R` report, 100 ms after it for one in a `D` report, and otherwise after a second.
+A relay that follows another passes both kinds on. The *delay* is the age of its oldest unanswered request,
+or the time since it lost its source.
+
+| Condition | Time | Action |
+|---|---|---|
+| Always | 200 ms | Each side sends a report or a state. |
+| The relay is silent, or reports a delay | 1 s | The client probes the other relays, and moves only if one answers a heartbeat request within 750 ms. |
+| The relay is silent | 5 s | The client reconnects. |
+| The relay has no source | 5 s | It drops its subscribers. |
+| A following relay receives no commit | 5 s | It drops and refuses other relays, which ends a cycle among them. |
+| The client is silent | 10 s, or 60 s for a hold | The relay drops it. |
+| Every relay refuses with `gap` or `history` | at once | The replica seeds again. |
+| One refuses with `history`, and the others are unreachable, or `unavailable` | 3 s, or 15 s | The replica seeds again. |
+| One refuses with `gap`, and the others are unreachable or `unavailable` | 30 s | The replica seeds again. |

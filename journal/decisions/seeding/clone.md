@@ -138,3 +138,9 @@ A peer serves one clone at a time, and further replicas wait for any free peer. 
 A page of zeros has no checksum, and can be unused or damaged. So the new replica reads the smallest complete B-tree of each table that has one, and copies the table from the primary if an entry names such a page, or if the table has no such index.
 
 A clone saves its progress every 2 s, and continues after a kill or a power loss of either replica. It waits for a lost peer as long as the transfer has taken, from 10 s to 10 min, not counting the time in which no relay follows the primary.
+
+## Resulting rules and constants
+
+- **`store/clone/`.** An unfinished clone: `files/`, and `progress`, an S2 stream with Go's gob encoding of the peer, a position in its WAL, a bit for each page that is current there, and the pages that were zero. It is replaced atomically, and ignored if damaged.
+
+The peer keeps WAL in the slot `slipstream_clone_ID`. Silence ends a connection after 10 s on the new replica, and after 20 s on the peer.

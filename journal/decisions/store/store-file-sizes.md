@@ -64,3 +64,25 @@ Uncached pages are read at up to 4 MiB/s, or 36 MiB/s with new ones. The effect 
 | A file truncated or removed while the store runs | Within 2 s. If the store writes the file's last page first, the gap counts as zeroed pages. | Growth of the last 2 s. |
 | A lost file of `pg_twophase`, or a removed, truncated or altered one of `pg_xact` | Before the first read. For `pg_xact` also within 2 s while the store runs. | Altered statuses of transactions since the last checkpoint, if the file keeps its size. Damage to `pg_multixact`. |
 | A zeroed page of a table or B-tree index | Within one scrub pass: 2 s plus 256 s per GiB, and at most 12 h if a tenth of the disk's time suffices for that while the replica is fresh. A pass continues after a restart. | A page that is zeroed before the scrub first reads it (after the seed or the checkpoint that wrote it; at up to 32 MiB/s, or the whole store in 3 h), or that the store reuses or truncates before the scrub returns. |
+
+- **`sizes.json`.** The sizes and used pages of the store's relation files, written atomically within about 2 s of a change, and 2 s later for each 4 MiB of its own size.
+
+PostgreSQL takes a damaged WAL record for the end of its WAL. If the store recovers to a position below the durable mark,
+it has lost commits and the replica seeds again. The mark is not synced, because an older one is still true, and a torn one is ignored.
+
+PostgreSQL also takes a truncated file or a zeroed page for a table with fewer rows. `sizes.json` holds what the replica expects of each file:
+
+| Field | Meaning | Checked |
+|---|---|---|
+| `pages` | The latest size. | Every 2 s, and before the store starts after a shutdown checkpoint. |
+| `durable_pages` | The size that survives a power loss. | Before the store starts after a crash. |
+| `growth` | Up to 16 larger sizes, each with the store's WAL position. One becomes durable when a checkpoint with a later redo point completes. | Before the store starts after a crash. |
+| `used_pages` | The ranges of table and B-tree pages that have had content on disk. | Continuously, from the position in the optional field `scrub`. |
+| `catalog_pages`, `vacuum_count` | `pg_class.relpages` and the number of vacuums. | |
+
+The optional field `commit_log` has, for each file of `pg_xact`, the length and CRC-32 of the statuses that were final at a checkpoint. Each file must also reach the last
+checkpoint's next transaction ID. Both are checked before the first read and every 2 s.
+
+A missing page makes the replica seed again, unless the relation no longer exists or the store's WAL since `wal_start` records a truncation. The store keeps
+512 MB of WAL for this. If that WAL is gone, a vacuum or analysis since the record must have left `relpages` at or below the missing page.
+The check needs `pg_controldata` and `pg_waldump`. Guarantees has the detection delays.

@@ -111,3 +111,9 @@ The log holds the relay's compressed frames as they arrive, and is synced every 
 of which only the changed ones are written. A new image replaces the old one atomically. The log before it is then deleted, except for the transactions that are still open. [Formats](../../../docs/formats.md) has the files.
 
 An image is due when a replay would take an estimated 25 s on up to four cores. A transaction that is open at an image is replayed whole, so a very large one lengthens a restore until the image after its commit. The replicas of one machine write theirs one at a time, in child processes with a low CPU priority.
+
+## Resulting rules and constants
+
+- **`store/data`.** A symbolic link to `slipstream-store-DEVICE-INODE-RANDOM` on the tmpfs. The numbers are those of `store/`, so a copy of the data directory restores its own files. The replica locks that directory.
+
+- **`memory/log-RANDOM/`.** A change log in the relay's format, with segments of 16 MiB. A store that a crash left ahead of its log starts another, which the next image names.

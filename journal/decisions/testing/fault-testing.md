@@ -128,3 +128,16 @@ pgoutput cannot carry this load: `--overloaded` then reports delays without judg
 - The WAL that a slot retains during a fault of its own relay or of the primary, and until 20 s after that relay's recovery.
   Otherwise a relay may be 15 s behind, and its slot may retain 45 s of WAL plus that of transactions that were open then: PostgreSQL logs a point to restart from only every 15 s.
   In every case, also soon after a fault, the limit is 90 s of WAL, or from 30 s before the start of a large transaction that was open 20 s or 90 s earlier.
+
+| Option | Effect |
+|---|---|
+| `--seed N` | Repeats the schedule and the clients' statements, but not their interleaving. |
+| `--kinds 'relay-*'` | Selects faults. Full disks need root, to mount a tmpfs. |
+| `--job-rows N` | The size of a job: 40,000 by default, and 0 for none. `--jobs PATTERN` selects their kinds. `--omit-rewrites` leaves out the DDL that makes replicas copy a table. |
+| `--migrations` | Adds generated migrations, and checks their dashboard query on each replica. |
+| `--store-medium memory` | Adds faults that delete a store's files, fill its tmpfs or change its medium, and crashes while it writes or restores an image. |
+| `--replicas N`, from 3 on | Adds crashes at each step of a clone. |
+| `--routers N` | Adds routers, each with eight clients on six connections for each replica, and their faults. With `--writing-routers N`, that many have the primary, and four of their clients write. |
+| `--standby` | Adds switchovers, failovers that can lose commits, restores from a disk copy, and a former primary that returns. |
+| `--upgrade-from PROGRAM` | Starts with the previous release. Each node is then stopped, killed or crashed at a step of a commit, and started in this one. |
+| `--full-load` | Adds the benchmark's workload, and gives the nodes their default settings. |
