@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,8 @@ func newClientsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&options.DSNs, "dsn", nil, "DSN of a router or a replica; the clients are divided among them (repeatable)")
 	flags.IntVar(&options.ClientCount, "clients", 1000, "number of connections")
+	flags.TextVar(&options.Sources, "source-addresses", netip.Prefix{},
+		"local addresses from which the clients connect, from this one to the end of its `network`, such as 127.0.2.0/23")
 	flags.Float64Var(&options.Rate, "rate", 10_000, "offered reads per second of all clients together")
 	flags.DurationVar(&options.Timeout, "timeout", 5*time.Second, "time after which a read fails and its client connects again")
 	flags.DurationVar(&warmUp, "warm-up", 5*time.Second, "reading before the measured time")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type ClientOptions struct {
 	// DSNs are shared equally by the clients.
 	DSNs        []string
 	ClientCount int
+	// Sources, unless it is zero, has the local addresses that the clients use in turn.
+	Sources netip.Prefix
 	// Rate is the number of reads a second of all clients together.
 	Rate float64
 	// Timeout ends a read, and its connection.
@@ -46,13 +49,25 @@ func connectClients(ctx context.Context, options ClientOptions, w *workload.Work
 	g := &clientGroup{ClientOptions: options, workload: w}
 	var logins errgroup.Group
 	logins.SetLimit(connectParallelism)
+	var source netip.Addr
 	for index := range options.ClientCount {
-		client := &session{dsn: options.DSNs[index%len(options.DSNs)]}
+		if index%len(options.DSNs) == 0 { // Each address uses every DSN.
+			source = getNextSource(options.Sources, source)
+		}
+		client := &session{dsn: options.DSNs[index%len(options.DSNs)], source: source}
 		g.sessions = append(g.sessions, client)
 		logins.Go(func() error { return client.connect(ctx) })
 	}
 	_ = logins.Wait()
 	return g
+}
+
+// getNextSource returns the address of sources that follows previous, and after the last one sources.Addr().
+func getNextSource(sources netip.Prefix, previous netip.Addr) netip.Addr {
+	if next := previous.Next(); sources.Contains(next) {
+		return next
+	}
+	return sources.Addr()
 }
 
 // run reads until ctx ends, calls record for each read, and closes the connections.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,6 +20,8 @@ const (
 // session is a client connection that is opened on demand and again after it breaks.
 type session struct {
 	dsn string
+	// source is the local address, or zero for any.
+	source netip.Addr
 	// setUpSQL runs on each new connection.
 	setUpSQL string
 	conn     *pgx.Conn
@@ -28,7 +31,7 @@ func (s *session) connect(ctx context.Context) error {
 	if s.conn != nil && !s.conn.IsClosed() {
 		return nil
 	}
-	conn, err := workload.Connect(ctx, s.dsn)
+	conn, err := workload.ConnectFrom(ctx, s.dsn, s.source)
 	if err == nil && s.setUpSQL != "" {
 		if _, err = conn.Exec(ctx, s.setUpSQL); err != nil {
 			_ = conn.Close(ctx)

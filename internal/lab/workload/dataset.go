@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"runtime"
 	"strings"
 	"time"
@@ -64,11 +66,18 @@ func (d Dataset) getRegionRange(region int) (first, end int64) {
 
 // Connect opens a connection that carries ApplicationName.
 func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
+	return ConnectFrom(ctx, dsn, netip.Addr{})
+}
+
+// ConnectFrom is Connect from the local address source, unless that is zero.
+func ConnectFrom(ctx context.Context, dsn string, source netip.Addr) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
-	config.ConnectTimeout = connectTimeout
+	if config.ConnectTimeout = connectTimeout; source.IsValid() {
+		config.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}}).DialContext
+	}
 	config.RuntimeParams["application_name"] = ApplicationName
 	return pgx.ConnectConfig(ctx, config)
 }
