@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -42,14 +43,14 @@ type loginPolicy struct {
 // rejectedSetting is a setting of the primary that the store cannot take.
 type rejectedSetting struct{ Name, Reason string }
 
-// selectMethod returns the method of the client's host rule, or why the client may not log in.
-func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
+// selectMethod returns the method of the host rule for a client at address, or why it may not log in. It uses the rules of the session's login.
+func (s *session) selectMethod(database string, address net.IP) (hba.Method, *pgwire.Error) {
 	const hint = "A replica applies the primary's pg_hba.conf, unless it is started with --hba-file."
 	var rules []hba.Rule
 	isOwnFile := s.server.hostRules != nil
 	switch primary := s.login.policy.HostRules; {
 	case isOwnFile:
-		rules = s.server.hostRules.Load()
+		rules = s.login.ownHostRules
 	case primary == nil:
 		return hba.MethodMD5, nil
 	case primary.Failure != "":
@@ -58,8 +59,7 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 		rules = primary.Rules
 	}
 
-	peer := s.login.peer
-	client := hba.Client{Database: database, User: s.login.name, Groups: s.login.policy.Groups, Address: peer.Address, UsesTLS: peer.UsesTLS()}
+	client := hba.Client{Database: database, User: s.login.name, Groups: s.login.policy.Groups, Address: address, UsesTLS: s.login.peer.UsesTLS()}
 	encryption := "no encryption"
 	if client.UsesTLS {
 		encryption = "SSL encryption"

@@ -44,6 +44,8 @@ type login struct {
 	verifier string
 	// ruleMethod is the authentication method of the host rule that admitted the client.
 	ruleMethod hba.Method
+	// ownHostRules is the content of Config.HBAFile at the login.
+	ownHostRules []hba.Rule
 	// canBecomeSuperuser is set for a superuser of the primary and for its members.
 	canBecomeSuperuser bool
 	// settingNames lists the settings for which the role or database has a default.

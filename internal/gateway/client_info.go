@@ -1,18 +1,27 @@
 package gateway
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"slipstream/internal/hba"
 )
 
 // The store sees only a Unix socket, so slipstream.get_client_info reads each session's addresses from a file beside that
 // socket. A table would not do: a transaction's snapshot can be older than a session.
-const clientFilePrefix = "client."
+//
+// The file has the SHA-256 of its remainder, which is a clientInfo in JSON and spaces. Another session can read it while replaceClient writes.
+const (
+	clientFilePrefix = "client."
+	clientFileSize   = 384
+)
 
 // clientInfo has the names of the columns of pg_stat_get_activity, where they exist.
 type clientInfo struct {
@@ -26,7 +35,7 @@ type clientInfo struct {
 	RuleMethod    hba.Method `json:"auth_method"`
 }
 
-func (s *session) encodeClientInfo() []byte {
+func (s *session) encodeClientFile() []byte {
 	peer := s.login.peer
 	info := clientInfo{ClientAddress: peer.Address, ClientPort: peer.Port, UsesTLS: peer.UsesTLS(), TLSVersion: peer.TLSVersion,
 		TLSCipher: peer.TLSCipher, RuleMethod: s.login.ruleMethod}
@@ -34,7 +43,11 @@ func (s *session) encodeClientInfo() []byte {
 		info.ServerAddress, info.ServerPort = address.IP, address.Port
 	}
 	encoded, _ := json.Marshal(info)
-	return encoded
+	content := bytes.Repeat([]byte(" "), clientFileSize)
+	copy(content[sha256.Size:], encoded)
+	checksum := sha256.Sum256(content[sha256.Size:])
+	copy(content, checksum[:])
+	return content
 }
 
 func (s *session) getClientFilePath() string {
@@ -49,19 +62,38 @@ func (s *session) writeClientFile() {
 			_ = os.Remove(path)
 		}
 	})
-	// The store can run as another user. Only that user can enter the directory.
-	const mode = 0o644
-	err := os.WriteFile(s.getClientFilePath(), s.encodeClientInfo(), mode)
-	if err == nil {
-		err = os.Chmod(s.getClientFilePath(), mode)
-	}
-	if err != nil {
+	if err := s.createClientFile(); err != nil {
 		s.server.failures.Warn(s.server.config.Logger, "could not record a client's address for pg_stat_activity", err)
 	}
 }
 
+// createClientFile makes a new inode, because an earlier session with the same process ID can still have a mapping.
+func (s *session) createClientFile() error {
+	// The store can run as another user. Only that user can enter the directory.
+	const mode = 0o644
+	_ = os.Remove(s.getClientFilePath())
+	file, err := os.OpenFile(s.getClientFilePath(), os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(s.encodeClientFile()); err == nil {
+		err = file.Chmod(mode)
+	}
+	// A write for each Attach would update the inode, and so make the event loop wait for the file system's journal.
+	if err == nil && s.router.isActive() {
+		s.router.clientFile, err = syscall.Mmap(int(file.Fd()), 0, clientFileSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	}
+	if err != nil {
+		_ = os.Remove(s.getClientFilePath())
+	}
+	return errors.Join(err, file.Close())
+}
+
 // removeClientFile spares the file of a later session with the same process ID.
 func (s *session) removeClientFile() {
+	if s.router.clientFile != nil {
+		_ = syscall.Munmap(s.router.clientFile)
+	}
 	if s.server.findSession(s.backend.processID) == s {
 		_ = os.Remove(s.getClientFilePath())
 	}

@@ -31,7 +31,10 @@ var (
 
 // checkPassword applies the host rules, and authenticates the client against its role's verifier.
 func (s *session) checkPassword(database string) bool {
-	method, refusal := s.selectMethod(database)
+	if s.server.hostRules != nil {
+		s.login.ownHostRules = s.server.hostRules.Load()
+	}
+	method, refusal := s.selectMethod(database, s.login.peer.Address)
 	if s.login.ruleMethod = method; method == hba.MethodTrust && s.server.hostRules == nil {
 		method = hba.MethodMD5 // The primary trusts its own machine or network. The same addresses mean other clients here.
 	}

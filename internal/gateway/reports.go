@@ -219,6 +219,7 @@ func (s *session) applyFindings() {
 		}
 		if s.router.isActive() {
 			s.router.noteTracedCommands(found)
+			s.router.noteClientReads(found)
 		}
 		s.applyAssignments(found.Assignments)
 		if found.ResetsIsolation && s.checksSnapshot {

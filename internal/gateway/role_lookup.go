@@ -23,6 +23,14 @@ type provenLogins struct {
 
 type provenLogin struct{ address, name string }
 
+// getProvenLogin omits the address of a router's session, whose client has been authenticated before.
+func (s *session) getProvenLogin(name string) provenLogin {
+	if s.router.isActive() {
+		return provenLogin{name: name}
+	}
+	return provenLogin{s.login.peer.Address.String(), name}
+}
+
 func (p *provenLogins) add(login provenLogin) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -42,7 +50,7 @@ func (p *provenLogins) contains(login provenLogin) bool {
 // That wait precedes the password, so an existing role waits too, or its duration would show a stranger which roles exist.
 // A replica that is further behind than the timeout makes no login wait.
 func (s *session) lookUpRole(ctx context.Context, name string) error {
-	if s.server.provenLogins.contains(provenLogin{s.login.peer.Address.String(), name}) {
+	if s.server.provenLogins.contains(s.getProvenLogin(name)) {
 		if err := s.server.catalog.readLogin(name, &s.login); err != nil || s.login.roleOID != 0 {
 			return err
 		}

@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgerrcode"
 
@@ -85,7 +87,9 @@ func (s *session) finishRouterAuthentication() (isFinished bool) {
 	if s.router.hello.Purpose != routerlink.PurposeAuthenticate {
 		return false
 	}
-	grant := routerlink.Grant{DefaultsHash: s.login.defaultsHash, HasLoginTriggers: s.login.policy.HasLoginTriggers}
+	hostRules, _ := json.Marshal([]any{s.login.ownHostRules, s.login.policy.HostRules, s.login.policy.Groups, s.login.ruleMethod})
+	grant := routerlink.Grant{DefaultsHash: s.login.defaultsHash, HostRulesHash: fmt.Sprintf("%x", sha256.Sum256(hostRules)),
+		HasLoginTriggers: s.login.policy.HasLoginTriggers}
 	if s.login.hasProvenPassword {
 		if grant.Ticket = s.computeTicket(); s.router.hello.HasPrimary && s.router.localPassword == "" {
 			grant.Credentials = &s.router.credentials

@@ -36,6 +36,7 @@ type routerSession struct {
 	// statementsWithoutSource holds the names of the prepared statements whose text is unknown.
 	statementsWithoutSource map[string]bool
 	settingChanges
+	routedClient
 
 	// These describe the requests since the last report.
 	lacksSnapshot, awaitsTableCopy, awaitsDeferredChanges, hasReadCatalog, hasReadTypes bool
@@ -72,20 +73,25 @@ func (s *session) handleRouterMessage(message []byte) {
 
 // attachSession waits until the published snapshot contains all that the router's session has seen. Later snapshots then do too.
 func (s *session) attachSession(attach routerlink.Attach) {
+	if !s.admitAddress(attach.Client.Addr()) {
+		return
+	}
 	for _, wait := range []func(routerlink.Attach) error{s.waitForLineage, s.waitForPoint, s.waitForWrite} {
 		if err := wait(attach); err != nil {
 			s.abort(s.convertAttachError(err))
 			return
 		}
 	}
-	if s.router.hasLocalFormats { // The store can have analyzed a statement again under them, whose constants the next session would get.
+	// The store can have analyzed a statement again under local formats, whose constants the next session would get.
+	if s.router.hasLocalFormats || s.hasPlansOfOtherClient(attach.Client) {
 		s.rollbackBlock()
 		if s.backend.queueBoundaryCommand("DISCARD PLANS"); !s.drain() {
 			s.abort(pgwire.NewError(pgerrcode.ConnectionFailure, "could not discard the plans of the connection's previous session"))
 			return
 		}
-		s.router.hasLocalFormats = false
+		s.router.hasLocalFormats, s.router.hasPlannedAddress, s.router.hasPlannedPort = false, false, false
 	}
+	s.replaceClient(attach.Client)
 	s.statements.remove("")
 	s.settings.minPositionStatedAt = snapshot.Now() // An equal value of another session can be from another timeline.
 	if attach.IsFailed || attach.Interruption != nil {

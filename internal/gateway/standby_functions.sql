@@ -24,10 +24,19 @@ END $$;
 -- What client_info.go has recorded about a session, or NULL.
 CREATE OR REPLACE FUNCTION slipstream.read_client_file(process_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE STRICT PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    content bytea;
 BEGIN
-    RETURN (SELECT nullif(slipstream_builtin_pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
-    FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_roles r ON r.oid = a.usesysid
-    WHERE NOT rolsuper);
+    FOR attempt IN 1..1000 LOOP -- The checksum is wrong while a router's connection passes to another client.
+        content := (SELECT slipstream_builtin_pg_read_binary_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true)
+            FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_roles r ON r.oid = a.usesysid
+            WHERE NOT rolsuper);
+        EXIT WHEN content IS NULL;
+        IF substr(content, 1, 32) = sha256(substr(content, 33)) THEN
+            RETURN encode(substr(content, 33), 'escape')::jsonb;
+        END IF;
+    END LOOP;
+    RETURN NULL;
 END $$;
 REVOKE EXECUTE ON FUNCTION slipstream.read_client_file FROM PUBLIC;
 
@@ -49,9 +58,17 @@ BEGIN
     RETURN (SELECT slipstream.read_accessible_client(process_id));
 END $$;
 
--- IMMUTABLE makes the planner read the file once for a cached plan, which no other session uses, and not for each row.
-CREATE OR REPLACE FUNCTION slipstream.get_own_client_info() RETURNS jsonb
-LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS 'BEGIN RETURN slipstream.get_client_info(slipstream.get_backend_pid()); END';
+-- IMMUTABLE makes the planner read the file once for a cached plan, and not for each row. The report makes the gateway
+-- discard that plan before it gives the connection to a router's client with another value (router_client.go).
+DROP FUNCTION IF EXISTS slipstream.get_own_client_info();
+CREATE OR REPLACE FUNCTION slipstream.get_own_client_field(field_name text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+BEGIN
+    IF field_name IN ('client_addr', 'client_port') THEN
+        RAISE LOG 'slipstream report: client %', field_name = 'client_port' USING ERRCODE = 'SS0A1';
+    END IF;
+    RETURN slipstream.get_client_info(slipstream.get_backend_pid()) ->> field_name;
+END $$;
 
 -- That of the caller's own session, and IMMUTABLE for the same reason.
 -- A parallel worker has no file, and only the session's user could see its leader.
@@ -129,10 +146,10 @@ BEGIN
             ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
             ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
             ('system_user', $$SELECT nullif(slipstream.get_authentication_method(), 'trust') || ':' || session_user$$),
-            ('inet_client_addr', $$SELECT (slipstream.get_own_client_info() ->> 'client_addr')::inet$$),
-            ('inet_client_port', $$SELECT (slipstream.get_own_client_info() ->> 'client_port')::int$$),
-            ('inet_server_addr', $$SELECT (slipstream.get_own_client_info() ->> 'server_addr')::inet$$),
-            ('inet_server_port', $$SELECT (slipstream.get_own_client_info() ->> 'server_port')::int$$),
+            ('inet_client_addr', $$SELECT slipstream.get_own_client_field('client_addr')::inet$$),
+            ('inet_client_port', $$SELECT slipstream.get_own_client_field('client_port')::int$$),
+            ('inet_server_addr', $$SELECT slipstream.get_own_client_field('server_addr')::inet$$),
+            ('inet_server_port', $$SELECT slipstream.get_own_client_field('server_port')::int$$),
             -- The port is -1 for a Unix socket, and NULL for a session that the caller may not see.
             ('pg_stat_get_activity', (
                 SELECT format('SELECT %s FROM slipstream_builtin_pg_stat_get_activity($1) a,

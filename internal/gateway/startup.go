@@ -55,7 +55,7 @@ func (s *session) authenticate(ctx context.Context) bool {
 		s.abort(pgwire.NewError(pgerrcode.InvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
 	if s.fatalError == nil {
-		s.server.provenLogins.add(provenLogin{s.login.peer.Address.String(), name})
+		s.server.provenLogins.add(s.getProvenLogin(name))
 	}
 	return s.fatalError == nil && !s.finishRouterAuthentication()
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -170,6 +171,12 @@ type Peer struct {
 
 // UsesTLS reports whether the client's connection is encrypted.
 func (p Peer) UsesTLS() bool { return p.TLSVersion != "" }
+
+// GetAddrPort returns Address and Port as a comparable value.
+func (p Peer) GetAddrPort() netip.AddrPort {
+	address, _ := netip.AddrFromSlice(p.Address)
+	return netip.AddrPortFrom(address.Unmap(), uint16(p.Port))
+}
 
 // GetPeer describes the client.
 func (s *Startup) GetPeer() Peer {

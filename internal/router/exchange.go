@@ -226,6 +226,9 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 		if lost.kind = routing.FaultHistory; e.session.routing.ConfirmRestart(e.session.server.fleet.listWitnesses()) {
 			lost.kind = routing.FaultExpired
 		}
+	case e.isAttaching && code == routerlink.CodeOtherHostRule:
+		e.session.joinAddressPool()
+		lost.kind = routing.FaultExpired
 	case e.isAttaching && code == pgerrcode.SnapshotTooOld:
 		lost.kind = routing.FaultBehind
 	case e.isAttaching: // It was meant for the connection's previous session.

@@ -72,7 +72,7 @@ func (s *session) logIn() error {
 	if err != nil {
 		return err
 	}
-	s.pool, s.peer.ChannelBinding = server.joinPool(startup.Parameters, s.peer, grant), nil
+	s.pool, s.peer.ChannelBinding = server.joinPool(newPool(startup.Parameters, s.peer, grant)), nil
 	if grant.Credentials != nil && server.primary != nil {
 		s.primary, s.routing.Primary = server.primary.newSession(startup.Parameters["user"]), &server.primary.access
 	}

@@ -178,8 +178,8 @@ func (m *monitor) noteSilence(cause error) {
 
 func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTrip time.Duration) {
 	r, now := m.replica, time.Now()
-	if config := &m.server.config; status.Revision < routerlink.Revision && (config.OutageStaleness > 0 || config.PrimaryDSN != "") {
-		status.Reason = "its release does not support --outage-staleness and --primary"
+	if status.Revision < routerlink.Revision {
+		status.Reason = "its release is older than the router's"
 	}
 	if r.getAnsweringContext().Err() != nil {
 		answering, cancel := context.WithCancel(context.Background())

@@ -29,8 +29,9 @@ const (
 	maxSearchLength = 64
 )
 
-// pool is the clients that a replica cannot tell apart at their login, and that may therefore share connections.
+// pool is the clients whose logins differ only in the address and the port, which each Attach states. They share connections.
 type pool struct {
+	// key is empty if no other client may join.
 	key        string
 	parameters map[string]string
 	ticket     []byte
@@ -40,24 +41,40 @@ type pool struct {
 	sessionCount atomic.Int64
 }
 
-// joinPool returns the pool of an authenticated client.
-func (s *server) joinPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
-	parts := []string{client.Address.String(), client.TLSVersion, client.TLSCipher, grant.DefaultsHash,
-		pgwire.EncodeUint32(uint32(len(grant.Ticket))),
-		string(grant.Ticket), strconv.FormatBool(grant.Credentials != nil)}
+// newPool describes the pool of an authenticated client.
+func newPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
+	created := &pool{parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials}
+	if grant.HasLoginTriggers {
+		return created
+	}
+	parts := []string{client.TLSVersion, client.TLSCipher, grant.DefaultsHash, grant.HostRulesHash,
+		pgwire.EncodeUint32(uint32(len(grant.Ticket))), string(grant.Ticket), strconv.FormatBool(grant.Credentials != nil)}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		parts = append(parts, name, parameters[name])
 	}
-	joined := &pool{key: strings.Join(parts, pgwire.Terminator), parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials}
+	created.key = strings.Join(parts, pgwire.Terminator)
+	return created
+}
+
+// joinPool adds a session to the existing pool with the key of joined, or else to joined itself, and returns that pool.
+func (s *server) joinPool(joined *pool) *pool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if existing := s.pools[joined.key]; existing != nil && !grant.HasLoginTriggers {
+	if existing := s.pools[joined.key]; existing != nil {
 		joined = existing
-	} else if !grant.HasLoginTriggers {
+	} else if joined.key != "" {
 		s.pools[joined.key] = joined
 	}
 	joined.sessionCount.Add(1)
 	return joined
+}
+
+// joinAddressPool follows routerlink.CodeOtherHostRule. From then on the session uses only connections that have logged in with its address.
+func (s *session) joinAddressPool() {
+	shared := s.pool
+	s.pool = s.server.joinPool(&pool{key: s.peer.Address.String() + pgwire.Terminator + shared.key,
+		parameters: shared.parameters, ticket: shared.ticket, credentials: shared.credentials})
+	s.server.leavePool(shared)
 }
 
 // leavePool keeps the pool's connections to each replica within its sessions, so that they count against no limit in vain.

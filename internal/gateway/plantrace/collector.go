@@ -34,6 +34,8 @@ type Findings struct {
 	AssignedNames map[string]bool
 	// ResetsIsolation is set by a reset of a transaction mode.
 	ResetsIsolation bool
+	// ReadsClientAddress and ReadsClientPort are set if a cached plan may have got that value as a constant.
+	ReadsClientAddress, ReadsClientPort bool
 	// PreparesStatement and ExecutesStatement are set if a traced utility statement may be PREPARE or EXECUTE.
 	PreparesStatement, ExecutesStatement bool
 	// ObjectOIDs holds the relations and functions of the query trees. The value is true for a view or function that is not built in.
@@ -113,7 +115,8 @@ func (c *Collector) Consume(fragment serverlog.Fragment) {
 	case serverlog.KindNotification:
 		c.getFindings().Failure = errNotification
 	case serverlog.KindLoss:
-		c.getFindings().Failure, c.scanner = errLostRecords, nil
+		found := c.getFindings()
+		found.Failure, found.ReadsClientAddress, found.ReadsClientPort, c.scanner = errLostRecords, true, true, nil
 	}
 }
 
@@ -138,6 +141,9 @@ func (c *Collector) consumeReport(code, report string) {
 	case "assignment":
 		name, value, _ := strings.Cut(text, "=")
 		c.addAssignment(statement.LowerASCII(name), value, isSet)
+	case "client":
+		found := c.getFindings()
+		found.ReadsClientAddress, found.ReadsClientPort = found.ReadsClientAddress || !isSet, found.ReadsClientPort || isSet
 	case "refusal":
 		if found := c.getFindings(); found.Refusal == nil {
 			found.Refusal, found.IsTransient = &pgwire.Error{Code: code, Message: text}, isSet

@@ -7,6 +7,7 @@ package routerlink
 import (
 	"encoding/binary"
 	"encoding/json"
+	"net/netip"
 	"time"
 
 	"slipstream/internal/change"
@@ -16,8 +17,8 @@ import (
 // OptionName is the startup parameter that holds a Hello. Its number is the version of this extension.
 const OptionName = "_pq_.slipstream_router_1"
 
-// Revision is that of a gateway which supports TypeOutage and Hello.HasPrimary.
-const Revision = 2
+// Revision is that of a gateway which supports Attach.Client. A router uses none with a lower one.
+const Revision = 3
 
 // The messages of a router.
 const (
@@ -49,6 +50,9 @@ const NonceSize = 18
 
 // CodeHistoryLost is the SQLSTATE that answers an Attach whose position the replica cannot find in the primary's history.
 const CodeHistoryLost = "08007"
+
+// CodeOtherHostRule is the SQLSTATE that answers an Attach if the host rules of the connection's login refuse its client, or give it another method.
+const CodeOtherHostRule = "28R01"
 
 // Purpose is what a router wants from a connection.
 type Purpose string
@@ -85,6 +89,8 @@ type Grant struct {
 	Credentials *Credentials `json:"credentials,omitempty"`
 	// DefaultsHash differs between two logins if the role's or the database's default settings do.
 	DefaultsHash string `json:"defaults_hash"`
+	// HostRulesHash differs between two logins if the host rules do, or the authentication methods that those have selected.
+	HostRulesHash string `json:"host_rules_hash"`
 	// HasLoginTriggers is set if a connection's state can depend on its login, so that clients must not share it.
 	HasLoginTriggers bool `json:"has_login_triggers,omitempty"`
 }
@@ -150,6 +156,8 @@ func ReadPoint(fields *pgwire.FieldReader) Point {
 
 // Attach hands a connection to a session.
 type Attach struct {
+	// Client replaces the address and the port of Hello.Client.
+	Client netip.AddrPort
 	// Seen is the newest snapshot from which the session has received a result, or zero. SeenAge is the time
 	// since it was last known to be in the primary's history.
 	Seen    Point
@@ -169,6 +177,8 @@ type Attach struct {
 // AppendMessage appends TypeAttach.
 func (a Attach) AppendMessage(output []byte) []byte {
 	message := binary.BigEndian.AppendUint64(a.Seen.appendFields(beginMessage(output, TypeAttach)), uint64(a.SeenAge))
+	address := a.Client.Addr().As16()
+	message = binary.BigEndian.AppendUint16(append(message, address[:]...), a.Client.Port())
 	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil))
 	if a.Interruption != nil {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
@@ -182,6 +192,9 @@ func (a Attach) AppendMessage(output []byte) []byte {
 // ReadAttach reads the body of TypeAttach.
 func ReadAttach(fields *pgwire.FieldReader) Attach {
 	attach := Attach{Seen: ReadPoint(fields), SeenAge: time.Duration(readUint64(fields))}
+	var address [16]byte
+	copy(address[:], fields.ReadBytes(len(address)))
+	attach.Client = netip.AddrPortFrom(netip.AddrFrom16(address).Unmap(), uint16(fields.ReadUint16()))
 	var hasInterruption bool
 	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption); hasInterruption {
 		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}

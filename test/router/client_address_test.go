@@ -1,0 +1,93 @@
+package router
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/testsupport"
+)
+
+const addressFixture = `
+	CREATE TABLE host_secret AS SELECT ('127.0.0.' || n)::inet AS address, 'secret' || n AS secret FROM generate_series(1, 9) n;
+	ALTER TABLE host_secret ENABLE ROW LEVEL SECURITY;
+	CREATE POLICY own_host ON host_secret USING (address = inet_client_addr());
+	CREATE VIEW own_address AS SELECT host(inet_client_addr());
+	GRANT SELECT ON host_secret, own_address TO PUBLIC;
+	CREATE FUNCTION get_constant_address() RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN host(inet_client_addr()); END';
+	CREATE FUNCTION get_address_after_error() RETURNS text LANGUAGE plpgsql STABLE
+		AS 'BEGIN RETURN length(host(inet_client_addr())) / 0; EXCEPTION WHEN division_by_zero THEN RETURN (TABLE own_address); END';`
+
+func TestClientAddresses(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, clustertest.Options{Fixture: addressFixture, ConfigureNode: func(config *cluster.NodeConfig) {
+		if config.Role == cluster.RoleReplica {
+			rules := []string{"", "host all all 127.0.0.7/32 reject\nhost all all 127.0.0.8/32 scram-sha-256\n"}[config.Index] + "host all all all md5\n"
+			config.Arguments = append(slices.Clone(config.Arguments), "--hba-file", testsupport.WriteFile(t, "pg_hba.conf", rules))
+		}
+	}}, "--pool-size", "1")
+	f.runInOrder(t, namedTest{"shared connection", testAddressFollowsClient}, namedTest{"other host rules", testHostRulesOfSharedConnection})
+}
+
+// connectFrom is connect from the address 127.0.0.hostNumber.
+func (f *fleet) connectFrom(t *testing.T, hostNumber byte) *client {
+	t.Helper()
+	config, err := pgconn.ParseConfig(f.getDSN())
+	testsupport.RequireNoError(t, err)
+	config.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, hostNumber)}}).DialContext
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { _ = conn.Conn().Close() })
+	return &client{t: t, conn: conn}
+}
+
+func testAddressFollowsClient(t *testing.T, f *fleet) {
+	clients := []*client{f.connectFrom(t, 3), f.connectFrom(t, 4), f.connectFrom(t, 4)}
+	processID := clients[0].query("SELECT pg_backend_pid()")
+	for index, test := range []struct{ sql, expected string }{
+		{"SELECT inet_client_port()", "PORT"},
+		{"SELECT host(inet_client_addr())", "127.0.0.HOST"},
+		{"SELECT secret FROM host_secret", "secretHOST"},
+		{"TABLE own_address", "127.0.0.HOST"},
+		{"SELECT get_constant_address()", "127.0.0.HOST"},
+		{"SELECT get_address_after_error()", "127.0.0.HOST"},
+		{"SELECT host(client_addr), client_port FROM pg_stat_activity WHERE pid = pg_backend_pid()", "127.0.0.HOST PORT"},
+	} {
+		name := fmt.Sprint("statement", index)
+		for _, c := range clients {
+			c.prepare(name, test.sql)
+		}
+		for _, c := range slices.Repeat(clients, 2) {
+			local := c.conn.Conn().LocalAddr().(*net.TCPAddr)
+			expected := strings.NewReplacer("HOST", fmt.Sprint(local.IP.To4()[3]), "PORT", fmt.Sprint(local.Port)).Replace(test.expected) + " I"
+			c.expectExecution(name, expected)
+			c.expect(test.sql, expected)
+		}
+	}
+	// The plan of a failed statement's function stays cached too.
+	clients[0].expect("SELECT length(host(inet_client_addr())) / 0", "!22012 I")
+	clients[1].expect("SELECT pg_backend_pid()", processID)
+	clients[1].expect("SELECT secret FROM host_secret", "secret4 I")
+	// Dynamic SQL makes the connection private, so it comes last.
+	clients[0].expect("SELECT query_to_xml('TABLE host_secret', false, true, '')::text ~ 'secret3'", "t I")
+}
+
+// Replica 1 has other rules than the one that has authenticated the clients. A connection of another address must not bypass them.
+func testHostRulesOfSharedConnection(t *testing.T, f *fleet) {
+	admitted, rejected, withOtherMethod := f.connectFrom(t, 6), f.connectFrom(t, 7), f.connectFrom(t, 8)
+	f.useOnly(t, 1)
+	processID := admitted.query("SELECT pg_backend_pid()")
+	if withOtherMethod.query("SELECT pg_backend_pid()") == processID {
+		t.Error("a client has got a connection that has logged in with another authentication method")
+	}
+	withOtherMethod.expect("TABLE own_address", "127.0.0.8 I")
+	admitted.expect("TABLE own_address", "127.0.0.6 I")
+	rejected.expect("TABLE own_address", "!28000 closed")
+	admitted.expect("TABLE own_address", "127.0.0.6 I")
+}
