@@ -18,7 +18,8 @@ func IsUnavailable(err error) bool {
 		return true
 	}
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return HasErrorCode(err, pgerrcode.AdminShutdown, pgerrcode.CrashShutdown, pgerrcode.CannotConnectNow, pgerrcode.TooManyConnections)
+		return HasErrorCode(err, pgerrcode.AdminShutdown, pgerrcode.CrashShutdown, pgerrcode.CannotConnectNow, pgerrcode.TooManyConnections,
+			pgerrcode.IdleInTransactionSessionTimeout)
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || pgconn.Timeout(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed)

@@ -14,6 +14,9 @@ import (
 	"slipstream/internal/storedvalue"
 )
 
+// beginSQL makes the server release the snapshot and the locks of a paused or unreachable relay.
+const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '30s'; "
+
 // Files holds the file of each replayed catalog.
 type Files [kindCount]File
 
@@ -38,7 +41,7 @@ func Load(ctx context.Context, conn *pgx.Conn) (*Catalog, Files, error) {
 		names = append(names, table.name)
 	}
 	// LOCK takes no snapshot, so the snapshot is newer than any rewrite.
-	if _, err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE"); err != nil {
+	if _, err := conn.Exec(ctx, beginSQL+"LOCK "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE"); err != nil {
 		return nil, Files{}, fmt.Errorf("lock the system catalogs: %w", err)
 	}
 	files, err := ReadFiles(ctx, conn)
