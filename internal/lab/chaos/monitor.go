@@ -105,15 +105,24 @@ FROM (SELECT) AS one_row LEFT JOIN (
 func samplePrimary(ctx context.Context, dsn string, recorder *recorder) {
 	primary := session{dsn: dsn}
 	defer primary.close()
+	var previous checker.PrimarySample
 	for notify.Sleep(ctx, primarySampleInterval) {
 		// Errors are expected while the primary is down.
 		if conn, err := primary.connect(ctx); err == nil {
 			if sample, err := queryPrimarySample(ctx, conn); err == nil {
 				sample.Time = recorder.now()
+				sample.OldestSnapshotAge = limitSnapshotAge(previous, sample)
+				previous = sample
 				recorder.record(checker.Event{PrimarySample: &sample})
 			}
 		}
 	}
+}
+
+// limitSnapshotAge keeps the age from growing faster than the run's monotonic clock. The primary measures it
+// by the wall clock, which jumps when a paused virtual machine resumes.
+func limitSnapshotAge(previous, sample checker.PrimarySample) time.Duration {
+	return min(sample.OldestSnapshotAge, previous.OldestSnapshotAge+sample.Time-previous.Time)
 }
 
 func queryPrimarySample(ctx context.Context, conn *pgx.Conn) (sample checker.PrimarySample, err error) {
