@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,21 +83,62 @@ func TestMigrationsUnderLoad(t *testing.T) {
 
 func TestIndexBuildDoesNotStallApply(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t SELECT n, n FROM generate_series(1, 50000) n"})
-	oldReader, reader := connectReplica(t, c), connectReplica(t, c)
-	pgtest.Exec(t, oldReader, "BEGIN; SELECT count(*) FROM t")
-	pgtest.Exec(t, c.ConnectStore(t, 0), "BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
-	c.ExecPrimary(t, "CREATE INDEX CONCURRENTLY by_a ON t (a)")
+	// Each statement holds the build in one phase, if it runs while the build is in the previous one.
+	phases := []struct{ name, holdSQL string }{
+		{"waiting for writers before build", "LOCK public.# IN ROW EXCLUSIVE MODE"},
+		{"waiting for writers before validation", "LOCK public.# IN ROW EXCLUSIVE MODE"},
+		// The build has skipped its wait for oldReader, and has all its entries. It then updates this row.
+		{"validated", "SELECT FROM pg_index WHERE indrelid = 'public.#'::regclass AND NOT indisvalid FOR UPDATE"},
+	}
+	var fixture string
+	for index := range phases {
+		fixture += fmt.Sprintf("CREATE TABLE t_%d (id int PRIMARY KEY, a int); INSERT INTO t_%[1]d SELECT n, n FROM generate_series(1, 50000) n;", index)
+	}
+	c := clustertest.Start(t, clustertest.Options{Fixture: fixture})
+	primary, store, reader := c.ConnectPrimary(t), c.ConnectStore(t, 0), connectReplica(t, c)
+	pgtest.Exec(t, reader, "SET enable_seqscan = off")
+	for lastIndex := range phases {
+		formatSQL := strings.NewReplacer("#", fmt.Sprint("t_", lastIndex)).Replace
+		oldReader := connectReplica(t, c)
+		pgtest.Exec(t, oldReader, formatSQL("BEGIN; SELECT count(*) FROM #"))
+		var holder *pgx.Conn
+		var builderPID int
+		for index, phase := range phases[:lastIndex+1] {
+			earlierHolder := holder
+			holder = c.ConnectStore(t, 0)
+			if pgtest.Exec(t, holder, formatSQL("BEGIN; "+phase.holdSQL)); index == 0 {
+				pgtest.Exec(t, primary, formatSQL("CREATE INDEX CONCURRENTLY #_by_a ON # (a)"))
+			} else {
+				pgtest.Exec(t, earlierHolder, "COMMIT")
+			}
+			findBuilder := func() int {
+				return pgtest.QueryValue[int](t, store, `SELECT coalesce(max(pid), 0) FROM pg_stat_activity LEFT JOIN pg_stat_progress_create_index USING (pid)
+					WHERE $1 = ANY (pg_blocking_pids(pid)) AND coalesce(phase, 'validated') = $2`, holder.PgConn().PID(), phase.name)
+			}
+			pgtest.WaitUntil(t, "the build is held in the phase "+phase.name, func() bool {
+				builderPID = findBuilder()
+				return builderPID != 0
+			})
 
-	// The build waits for that lock. Rows keep arriving, and the reader is not ended.
-	waitForReplica(t, reader, "SELECT EXISTS (SELECT FROM pg_indexes WHERE indexname LIKE 'slipstream_build%')")
-	c.ExecPrimary(t, "UPDATE t SET a = 0 WHERE id <= 10")
-	waitForReplica(t, reader, "SELECT count(*) = 10 FROM t WHERE a = 0")
-	pgtest.Exec(t, oldReader, "SELECT count(*) FROM t")
+			// Rows keep arriving, and neither the build nor the reader is ended.
+			pgtest.Exec(t, primary, formatSQL("UPDATE # SET a = 0 WHERE id <= $1"), 10*(index+1))
+			waitForReplica(t, reader, formatSQL(fmt.Sprintf("SELECT count(*) = %d FROM # WHERE a = 0", 10*(index+1))))
+			pgtest.Exec(t, oldReader, formatSQL("SELECT count(*) FROM #"))
+			if actual := findBuilder(); actual != builderPID {
+				t.Fatalf("after an update in the phase %q the held builder is process %d, expected %d", phase.name, actual, builderPID)
+			}
+		}
 
-	// DDL interrupts the build, which then starts again.
-	c.ExecPrimary(t, "ALTER TABLE t RENAME a TO b")
-	waitForReplica(t, reader, "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('by_a')")
+		// DDL interrupts the build, which then starts again. Apply also terminates the holder if that has locked the table.
+		pgtest.Exec(t, primary, formatSQL("ALTER TABLE # RENAME a TO b"))
+		waitForReplica(t, reader, formatSQL("SELECT count(b) > 0 FROM #"))
+		_ = holder.Close(t.Context())
+		waitForReplica(t, reader, formatSQL("SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('#_by_a')"))
+		if actual, expected := pgtest.QueryValue[int](t, reader, formatSQL("SELECT count(*) FROM # WHERE b = 0")), 10*(lastIndex+1); actual != expected {
+			t.Errorf("after DDL in the phase %q the index has %d updated rows, expected %d", phases[lastIndex].name, actual, expected)
+		}
+		_ = oldReader.Close(t.Context())
+	}
 	c.CompareTables(t)
 	checkUndisturbed(t, c)
 }
