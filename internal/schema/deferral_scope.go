@@ -443,7 +443,8 @@ func (p *scopePlanner) resolveNames(ctx context.Context) error {
 		p.names = append(p.names, schemaAndName{Name: change.AnyTypeKey})
 	}
 	addsFirstSchema, addsFirstType := p.addsSchema && !p.scope.hasSchema, len(p.typedObjects) > 0 && len(p.scope.typedObjects) == 0
-	if p.scope.uncapturedXIDs == nil || addsFirstSchema || addsFirstType {
+	// A role change adds no object, so a series of those does not repeat this search of the catalogs.
+	if addsFirstObject := len(p.objects) > 0 && len(p.scope.objects) == 0; addsFirstObject || addsFirstSchema || addsFirstType {
 		catalogNames, err := pgclient.QueryRows(ctx, p.conn, pgx.RowToStructByPos[schemaAndName], listCatalogNamesSQL, addsFirstSchema, addsFirstSchema || addsFirstType)
 		if p.names = append(p.names, catalogNames...); err != nil {
 			return err

@@ -10,7 +10,20 @@ so that none changes before it commits, and tells replicas that it is complete.
 **Failed attempt.** That alone left a gap of 21.8 s at about 2,000 changes a second, and 3.2 s at 500, because a replica applies each mark as a schema change. The decoder now
 logs one mark for each capture during a series, and the relay captures at the heartbeat's pace. The longest gap was then 120 ms.
 
-**Test.** `TestReadsContinueDuringRoleChanges`.
+**A later regression.** Changes more than 20 ms apart each have a mark. Once the leader estimated a series' work in advance, it took a backlog of those for a series of DDL, and planned a deferral for each.
+Each plan searched the catalogs' names for 6 ms, and was discarded because it had no table. That search now waits for the scope's first object.
+A paused replica with the race detector, on a busy machine, caught up with 200 such changes in these times, in three alternating runs:
+
+| Build | Seconds |
+|---|---|
+| bbbd2b3 | 0.51, 0.62, 0.52 |
+| a9fcfc66 | 1.99, 1.63, 1.64; earlier 1.01, 0.51, 6.26 |
+| Before the fix | 3.33, 2.81, 2.76 |
+| After it | 0.96, 0.91, 0.78 |
+
+With 2,000 changes without gaps, every build's best run took 0.24 to 0.33 s.
+
+**Tests.** `TestReadsContinueDuringRoleChanges`, `TestScopeHasTheNamesOfCatalogsFromItsFirstObject`.
 
 **Cost.** During a series, changes of roles and databases wait for one capture about four times a second.
 
