@@ -38,6 +38,9 @@ the virtual machine had been paused, and `wal_sender_timeout` goes by the wall c
 Another such pause failed `TestDeferredSchemaChanges`: the relay's reconnection ended the deferral, as a change of log does, and the leader then waited for the queue that the test was holding.
 
 **`TestReadsContinueDuringRoleChanges`** timed out on a slow host. Its writers outpace a busy replica, and kept running through three reads, so each read's wait multiplied the next one's backlog.
-Each read now has its own uninterrupted series, with the same 200 changes and timeout. Side by side under load, the wal cases took 19 to 28 s with the previous build and 11 to 47 s with this one, so a slower apply of role changes is neither shown nor excluded.
+A series for each read was less strict, because no read came late in a series. There is now one series again, in which a read waits at most 2 s for the previous one,
+and the timeout starts when the store has the reads' rows. It fails with a relay that locks the catalogs only in a series' first 500 ms.
+Throttling the writers was rejected: their pause lets any capture succeed. The replica had also [become slower](../access/continuous-role-changes.md).
 
-**`TestIndexBuildDoesNotStallApply`** waited to see a build that an old reader held. Builds no longer wait for readers, so it passed only by catching one of 66 ms. A writer's lock now holds the build.
+**`TestIndexBuildDoesNotStallApply`** waited to see a build that an old reader held. Builds no longer wait for readers, so it passed only by catching one of 66 ms. Holding it with one writer's lock covered only its first phase.
+The test now holds a build in each of the three phases that can wait, the last one with a lock on the index's row in `pg_index`, and applies rows and DDL in each.
