@@ -220,10 +220,12 @@ func (e *Engine) stageChanges(next *queuedCommit, extension *change.ScopeExtensi
 			kept = visited.AppendTo(kept)
 		}
 		return nil
-	}); err != nil || deferred == nil {
+	}); err != nil || deferred == nil && next.stream == nil {
 		return err
 	}
-	e.stageCommit(deferredCommit{DeferredCommit: change.DeferredCommit{Position: next.Position, Changes: deferred}}, extension)
+	if deferred != nil { // A withdrawn stream has nothing to defer if savepoint rollbacks have undone its catalog changes.
+		e.stageCommit(deferredCommit{DeferredCommit: change.DeferredCommit{Position: next.Position, Changes: deferred}}, extension)
+	}
 	if e.config.Counters.Changes.Add(deferredCount); kept == nil {
 		e.config.Counters.Transactions.Add(1)
 	}

@@ -62,7 +62,9 @@ var deferredMigrations = []string{
 	"ALTER TABLE sales.event ALTER amount TYPE numeric USING amount / 2.0; ALTER TABLE generated ALTER amount TYPE bigint",
 	`DO $$ BEGIN IF current_setting('server_version_num')::int >= 180000 THEN
 		EXECUTE 'ALTER TABLE virtual ALTER amount TYPE bigint, ADD doubled int GENERATED ALWAYS AS (id * 2) VIRTUAL'; END IF; END $$`,
-	// The primary streams these.
+	// The primary streams these. The first two leave nothing to defer.
+	"SAVEPOINT s; TRUNCATE other; INSERT INTO other SELECT generate_series(1, 30000); ROLLBACK TO s; UPDATE other SET amount = amount + 1",
+	"SAVEPOINT s; TRUNCATE other; INSERT INTO other SELECT generate_series(1, 30000); ROLLBACK TO s",
 	"INSERT INTO sales.event SELECT id, id FROM generate_series(1000, 30000) id; UPDATE other SET amount = amount + 1",
 	"SAVEPOINT s; DELETE FROM sales.event; ROLLBACK TO s; INSERT INTO other SELECT id, 0 FROM generate_series(2, 20000) id; DELETE FROM sales.event WHERE id = 1",
 }
