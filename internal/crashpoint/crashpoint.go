@@ -81,6 +81,7 @@ const (
 	AfterIndexBuild   Point = "after-index-build"
 	BeforeSeedInstall Point = "before-seed-install"
 	AfterSeedInstall  Point = "after-seed-install"
+	AfterSeedSave     Point = "after-seed-save"
 	BeforeJoin        Point = "before-join"
 )
 

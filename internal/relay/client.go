@@ -47,7 +47,8 @@ type ClientConfig struct {
 	// OnLogChange, if set, receives the position of the first commit or heartbeat of a pgoutput log that can be another than that of the
 	// previous commit, before a Subscription queues it. The Subscription waits for it.
 	OnLogChange func(change.Position)
-	// IsLogUnknown makes the first connection count as such a change, even with one address.
+	// IsLogUnknown makes the first connection count as such a change, even with one address. So does a CommitTime of zero:
+	// the subscriber is then at a snapshot of the primary, which can contain the marked commit of a probe that covers later ones.
 	IsLogUnknown bool
 	// OnLineage, if set, receives a lineage that contains the subscriber's position, before any record of a new timeline. It must not block.
 	OnLineage func(change.Lineage)

@@ -85,7 +85,7 @@ func startSubscription(config ClientConfig, history change.History, after change
 	s := &Subscription{
 		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
 		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after, CommitTime: config.CommitTime}, keepsFrames: keepsFrames,
-		hasChangedLog: config.IsLogUnknown,
+		hasChangedLog: config.IsLogUnknown || config.CommitTime == 0,
 	}
 	go func() {
 		defer close(s.finished)

@@ -273,10 +273,10 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 				return err
 			}
 		}
+		s.removeLogChange(durable) // A restart publishes each position that has been reported as durable since.
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))
 		subscription.ReportDurable(durable)
-		s.removeLogChange(durable)
 		s.retainer.SetPosition(min(durable, catchUpStart))
 		if isFresh(s.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()

@@ -170,9 +170,11 @@ func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 			return err
 		}
 	}
-	return datadir.WriteJSON(s.getSeedStatePath(), seedState{
+	err := datadir.WriteJSON(s.getSeedStatePath(), seedState{
 		Database: datadir.RawString(result.Database), BinDirectory: s.server.Installation().BinDirectory, DescriptionEnd: result.DescriptionEnd,
 	})
+	crashpoint.Pass(crashpoint.AfterSeedSave)
+	return err
 }
 
 func (n *node) newSeedConfig() seed.Config {

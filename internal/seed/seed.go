@@ -101,7 +101,7 @@ type Result struct {
 	// DescriptionEnd is the first position that may be published. It is not before the result of schema.ReadDescriptionEnd, which is 0
 	// for a peer, whose gateway refuses to deparse a later definition. It follows each result of ListJoinPositions.
 	DescriptionEnd change.Position
-	// IsFromPeer is set if a peer has supplied the latest snapshot.
+	// IsFromPeer is set if a peer has supplied the first or the latest snapshot.
 	IsFromPeer bool
 }
 
@@ -161,7 +161,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		result, err := s.seedFrom(ctx, opened, primaryFailureCount < maxRefusalCheckCount)
 		switch isFromPeer := s.source != nil && s.source.name != primarySourceName; {
 		case err == nil || ctx.Err() != nil:
-			result.IsFromPeer = isFromPeer
+			result.IsFromPeer = isFromPeer || result.CommitTime != 0
 			return result, err
 		case s.isResumable && isFromPeer:
 			return result, PeerError{err}

@@ -16,3 +16,13 @@ A replica that is far behind then keeps its snapshot during the whole catch-up, 
 The suspension was not durable at first, so a restart within it published the position that the store had. `log-change.json` now restores it.
 A clone did not get that file, so one that ended while its peer was between such a mark and its capture published that position.
 Sending the file with the clone would miss a peer that follows another relay than the new replica. So every seed from a peer writes it, with position 0, and its first connection counts as a change of log.
+
+A seed from the primary has the same gap: its snapshot can contain the marked commit of a probe that also covers later ones. `TestRowsFollowTheAuditAfterASeed` leaked in 4 of 4 runs.
+
+| Option | Verdict |
+|---|---|
+| Publish nothing before the heartbeat that the seed awaits | Wrong, as above: a lagging relay can probe after it. |
+| Write `log-change.json` at every seed | It would also withhold the seed's own position, which is consistent, and delay the wal source. |
+| **A store without a commit time takes its first connection for a change of log** | Chosen. Only pgoutput reports that change, and a replica is ready only after a heartbeat anyway. |
+
+The test's first versions leaked in one run of four: the relays' captures at their start made them mark the next commit again.
