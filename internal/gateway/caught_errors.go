@@ -65,11 +65,13 @@ const (
 	kindParameter unavailableKind = "parameter"
 	// kindLibrary is a function in C. It is like kindSuperuser if its library can ask whether the caller is one.
 	kindLibrary unavailableKind = "library"
+	// kindCatalog is a system catalog with a column that plantrace refuses under some snapshots.
+	kindCatalog unavailableKind = "catalog"
 )
 
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
-	kindParameter: namesSuperuserParameter, kindLocale: namesMissingLocale,
+	kindParameter: namesSuperuserParameter, kindLocale: namesMissingLocale, kindCatalog: readsUnreplicatedData,
 }
 
 type unavailableObject struct {

@@ -32,6 +32,9 @@ const incompleteTableWord = "slipstream_incomplete_table"
 // transactionColumnWord is the word that describeDefinitionsSQL gives a stored query tree with xmin, xmax, cmin or cmax.
 const transactionColumnWord = "slipstream_transaction_column"
 
+// relationCatalogWord has no effect in a function of schema slipstream, none of which returns a partition's bound to a query.
+var relationCatalogWord = getNameWord("pg_class")
+
 // definitionsSQL selects everything that is not built in and can run code for a query. An owner is the
 // relation, function or type that has the definition. An empty name means that a query needs no word to use it.
 const definitionsSQL = `(
@@ -67,13 +70,13 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 	" ORDER BY 1, 4"
 
 // pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
-// pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
+// pg_class, pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
 // Any word of another procedural language can run SQL or catch an error. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1260|2613|2995|',
+		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1259|1260|2613|2995|',
 			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
 		CASE WHEN strpos(tree, ' :relkind S ') > 0 THEN '` + distinctSequenceWord + `' END,
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
@@ -287,6 +290,7 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), hasClauses: len(clauses) > 0}
 		if body.hasUntracedCalls, body.isDomainCheck, body.isOwn = hasUntracedCalls, isDomainCheck, isOwn; isOwn {
 			body.effects = sourceEffects.getEffects(body.words) & changesSettings
+			body.words = slices.DeleteFunc(body.words, func(word statement.TokenHash) bool { return word == relationCatalogWord })
 		} else {
 			body.inspectSource(string(source), clauses)
 			for _, call := range privilegeCalls {
@@ -322,7 +326,7 @@ func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable [
 				found |= needsSuperuser
 			}
 			if body.isOwn {
-				found &^= handlerEffects | namesRequirement | readsPartitionBounds
+				found &^= handlerEffects | namesRequirement
 			}
 			found |= byOwner[version.OwnerOID] | body.effects
 			for _, oid := range body.referencedOIDs {

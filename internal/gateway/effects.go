@@ -26,8 +26,6 @@ const (
 	readsStoreXIDs
 	// readsDefinitions is set if it may deparse a definition, which reads the newest catalog.
 	readsDefinitions
-	// readsPartitionBounds is set if it may read pg_class.relpartbound, which a detached partition keeps while the store retains it.
-	readsPartitionBounds
 	// preparesStatement is set if a function or DO block may run PREPARE or DEALLOCATE, and movesCursor if it may run FETCH, MOVE or CLOSE.
 	preparesStatement
 	movesCursor
@@ -107,14 +105,13 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	namesWrite: `insert update delete merge truncate copy create alter drop grant revoke refresh analyze notify share nextval setval
 		currval lastval txid_current pg_current_xact_id analyse comment label reindex cluster reassign import listen pg_notify
 		pg_logical_emit_message lo_create lo_creat lo_from_bytea lo_import lo_open lo_put lo_unlink`,
-	readsPartitionBounds: "relpartbound",
-	namesIsolationLevel:  "transaction_isolation",
-	needsCustomPlan:      incompleteTableWord,
-	readsSequence:        "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,
-	namesSequence:        ambiguousSequenceWord,
-	namesSequenceColumn:  "last_value is_called log_cnt",
-	runsAsSuperuser:      superuserWord,
-	altersTrace:          strings.Join(slices.Collect(maps.Keys(traceDefaults)), " "),
+	namesIsolationLevel: "transaction_isolation",
+	needsCustomPlan:     incompleteTableWord,
+	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,
+	namesSequence:       ambiguousSequenceWord,
+	namesSequenceColumn: "last_value is_called log_cnt",
+	runsAsSuperuser:     superuserWord,
+	altersTrace:         strings.Join(slices.Collect(maps.Keys(traceDefaults)), " "),
 })
 
 func makeEffectIndex(wordLists map[statementEffects]string) *effectIndex {
@@ -248,9 +245,6 @@ func (s *session) prepareForEffects(found statementEffects) {
 	}
 	if added&readsStoreXIDs != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.reads_store_xids = on"}, responseDiscard)
-	}
-	if added&readsPartitionBounds != 0 {
-		s.backend.queueCommand(command{sql: "SELECT slipstream.check_link_guard()"}, responseDiscard)
 	}
 	if added&needsCustomPlan != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL plan_cache_mode = force_custom_plan"}, responseDiscard)

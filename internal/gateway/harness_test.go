@@ -43,6 +43,8 @@ const storeSQL = `
 	CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
 	CREATE TABLE slipstream.object (class text, definition jsonb, error text, store_oid oid);
 	CREATE TABLE slipstream.member_placeholder (class text, oid oid, store_oid oid);
+	CREATE TABLE slipstream.retained_partition ();
+	CREATE FUNCTION slipstream.has_retained_partition() RETURNS boolean RETURN false;
 	CREATE ROLE slipstream_superusers;
 	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
 	GRANT CREATE ON SCHEMA public TO reader;

@@ -60,7 +60,7 @@ END $$;
 DROP FUNCTION IF EXISTS slipstream.describe_transaction(text[]), slipstream.trace_plans(), slipstream.print_plans(),
     slipstream.read_call_counters(oid[]), slipstream.list_unconvertible_names(), slipstream.is_convertible(text), slipstream.list_missing_functions(),
     slipstream.describe_transaction(), slipstream.end_trace(), slipstream.report_trace(boolean, boolean),
-    slipstream.begin_trace(boolean, boolean);
+    slipstream.begin_trace(boolean, boolean), slipstream.report_trace(text, boolean, boolean);
 
 -- The state that the gateway verifies. It does not depend on the client's privileges on built-in objects.
 CREATE OR REPLACE FUNCTION slipstream.describe_transaction(trace_key text,
@@ -91,9 +91,9 @@ BEGIN
     SET debug_print_plan = off;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.report_trace(trace_key text, has_plans boolean, has_large_objects boolean) RETURNS void
+CREATE OR REPLACE FUNCTION slipstream.report_trace(trace_key text, has_plans boolean, has_large_objects boolean, bound_number int) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = error
-AS $$ BEGIN RAISE LOG 'slipstream report: trace % % %', has_plans, has_large_objects, trace_key USING ERRCODE = 'SS0A1'; END $$;
+AS $$ BEGIN RAISE LOG 'slipstream report: trace % % % %', has_plans, has_large_objects, bound_number, trace_key USING ERRCODE = 'SS0A1'; END $$;
 
 -- Until slipstream.end_trace, makes the backend log each new query tree. Plans are optional, because they contain the values of parameters.
 -- is_lossy means that the client's encoding lacks characters of the database's, so that a copy of a tree for the client could raise an error.
@@ -101,7 +101,11 @@ CREATE OR REPLACE FUNCTION slipstream.begin_trace(trace_key text, has_plans bool
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     has_large_objects boolean := slipstream.has_large_objects();
+    bound_number int := 0;
 BEGIN
+    IF slipstream.has_retained_partition() THEN
+        bound_number := attnum FROM pg_attribute WHERE attrelid = 'pg_class'::regclass AND attname = 'relpartbound';
+    END IF;
     PERFORM slipstream.end_trace(trace_key);
     IF is_lossy AND slipstream.current_setting('client_min_messages', false) ~ '^(debug|log)' THEN
         SET LOCAL client_min_messages = notice;
@@ -111,7 +115,7 @@ BEGIN
     END IF;
     SET LOCAL debug_pretty_print = off;
     SET LOCAL debug_print_rewritten = on;
-    PERFORM slipstream.report_trace(trace_key, has_plans, has_large_objects);
+    PERFORM slipstream.report_trace(trace_key, has_plans, has_large_objects, bound_number);
 END $$;
 
 -- The planner reduces a call with a constant name to the built-in function or to a constant. It always inlines the outer bodies, which use each argument once.
@@ -200,6 +204,9 @@ BEGIN
         SELECT string_to_table(definition ->> 'locales', E'\n') FROM slipstream.object WHERE class = 'database'
         EXCEPT SELECT collname::text COLLATE "default" FROM pg_collation
         WHERE collnamespace = 'pg_catalog'::regnamespace AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))) missing(name);
+
+    -- A retained partition keeps its relpartbound. The file is empty only if no snapshot has one.
+    RETURN QUERY SELECT 'catalog', 0::oid, 'pg_class', '' WHERE pg_relation_size('slipstream.retained_partition') > 0;
 
     -- A query can call a redefined built-in function through an operator or a system view.
     RETURN QUERY SELECT 'denied', oid, unnest(ARRAY[proname::text] || CASE WHEN oid < 16384 THEN ARRAY[''] END), '' FROM pg_proc

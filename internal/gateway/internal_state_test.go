@@ -35,7 +35,7 @@ func TestClientCannotReadItsTraceKey(t *testing.T) {
 	r := startReplica(t)
 	r.define(catchingSQL + `ALTER ROLE reader SET log_statement = 'all'; ALTER ROLE reader SET client_min_messages = log;
 		ALTER ROLE reader SET log_parameter_max_length_on_error = -1;
-		CREATE OR REPLACE FUNCTION slipstream.report_trace(trace_key text, has_plans boolean, has_large_objects boolean) RETURNS void
+		CREATE OR REPLACE FUNCTION slipstream.report_trace(trace_key text, has_plans boolean, has_large_objects boolean, bound_number int) RETURNS void
 			LANGUAGE plpgsql AS 'BEGIN RAISE query_canceled; END'`)
 	config, err := pgconn.ParseConfig(r.getDSN())
 	testsupport.RequireNoError(t, err)

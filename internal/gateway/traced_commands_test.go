@@ -146,7 +146,7 @@ func TestClientCannotEndOrRestartTheTrace(t *testing.T) {
 	client := r.connect(noWaitKeywords)
 	for _, call := range []string{
 		"log_report('mark')", "log_report('trace t f')", "slipstream.end_trace('')", "slipstream.end_trace(NULL)",
-		"slipstream.begin_trace('key', true, false)", "slipstream.report_trace('key', true, false)", "slipstream.describe_transaction('key')",
+		"slipstream.begin_trace('key', true, false)", "slipstream.report_trace('key', true, false, 0)", "slipstream.describe_transaction('key')",
 	} {
 		client.expectWithArguments("SELECT catch($1)", []string{"SELECT " + call}, "!0A000 I")
 		client.send(append(makeExtendedQuery("SELECT catch($1), catch('TABLE gua' || 'rded')", "SELECT "+call), &pgproto3.Sync{})...)

@@ -130,7 +130,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error. An integer limit needs EXECUTE on int8.
 		columns := ""
-		if slices.Contains(next.Words, getNameWord("pg_authid")) { // The trace refuses some of its columns.
+		if slices.Contains(next.Words, getNameWord("pg_authid")) || slices.Contains(next.Words, relationCatalogWord) { // The trace refuses some of their columns.
 			columns = "*"
 		}
 		s.backend.queueCommand(command{sql: "SELECT " + columns + " FROM ONLY " + next.CopyTable + " LIMIT '1'"}, responseDiscard)

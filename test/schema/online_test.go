@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -145,12 +144,6 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 			checkRefused(t, late, "TABLE pg_inherits", "concurrently detached partition")
 			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
 			checkRefused(t, late, "SELECT relpartbound FROM pg_class", "concurrently detached partition")
-			pgtest.Exec(t, late, "ROLLBACK; BEGIN; SELECT")
-			var boundErr error
-			if pgtest.QueryValue[bool](t, late, "SELECT to_jsonb(c) ->> ('relpart' || 'bound') IS NOT NULL FROM (SELECT * FROM pg_class WHERE relname = 'scan_2') c") {
-				boundErr = errors.New("scan_2 has a partition bound")
-			}
-			testsupport.ExpectKnownIssue(t, "A detached partition keeps its bound in `pg_class`", "has a partition bound", boundErr)
 			pgtest.Exec(t, primary, command)
 			c.WaitUntilCaughtUp(t)
 			checkRefused(t, holding, onlineSummarySQL, "40001")
@@ -172,5 +165,54 @@ func TestOnlineCommandsEndNoReader(t *testing.T) {
 		checkCurrent(fresh, linksSQL, linksSQL)
 		c.CompareTables(t)
 		checkUndisturbed(t, c)
+	})
+}
+
+// The store retains the bound for as long as an older transaction can read the partition through its parent.
+func TestBoundOfADetachedPartitionIsNeverShown(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+			CREATE TABLE scan (id int PRIMARY KEY) PARTITION BY RANGE (id);
+			CREATE TABLE scan_1 PARTITION OF scan FOR VALUES FROM (0) TO (10); CREATE TABLE scan_2 PARTITION OF scan FOR VALUES FROM (10) TO (20);
+			CREATE VIEW relation AS SELECT relname AS name, relpartbound::text AS bound FROM pg_class;
+			CREATE TABLE report (body text PRIMARY KEY); INSERT INTO report VALUES ('SELECT relpartbound FROM pg_class WHERE relname = ''scan_2''');
+			CREATE FUNCTION run(body text, OUT result text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE body INTO result; END $$;
+			CREATE FUNCTION find_bound(OUT result text) LANGUAGE plpgsql AS $$ DECLARE found_row record; BEGIN
+				SELECT * INTO found_row FROM pg_class WHERE relname = 'scan_2'; result := to_jsonb(found_row) ->> ('relpart' || 'bound'); END $$`})
+		queries := []string{
+			"SELECT to_jsonb(c) ->> ('relpart' || 'bound') IS NOT NULL FROM (SELECT * FROM pg_class WHERE relname = 'scan_2') c",
+			"SELECT to_jsonb(c) ->> ('relpart' || 'bound') IS NOT NULL FROM pg_class c WHERE relname = 'scan_2'",
+			"SELECT bound IS NOT NULL FROM relation WHERE name = 'scan_2'", "SELECT run(body) IS NOT NULL FROM report", "SELECT find_bound() IS NOT NULL",
+		}
+		holding, late := connectReplica(t, c), connectReplica(t, c)
+		checkBounds := func(expected bool) {
+			t.Helper()
+			for _, sql := range queries {
+				if actual := pgtest.QueryValue[bool](t, late, sql); actual != expected {
+					t.Errorf("%s returned %t, expected %t", sql, actual, expected)
+				}
+			}
+		}
+		checkBounds(true) // This also caches their plans.
+		pgtest.Exec(t, holding, "BEGIN; TABLE scan")
+		c.ExecPrimary(t, "ALTER TABLE scan DETACH PARTITION scan_2 CONCURRENTLY")
+		c.WaitUntilCaughtUp(t)
+		for _, sql := range append(queries, "DECLARE bounds CURSOR FOR TABLE relation; FETCH bounds", "COPY pg_class TO STDOUT") {
+			pgtest.Exec(t, late, "BEGIN; SELECT") // The first query of a transaction would wait for the release.
+			if pgtest.QueryValue[bool](t, late, "SELECT relispartition FROM pg_class WHERE relname = 'scan_2'") {
+				t.Error("scan_2 is still a partition")
+			}
+			checkRefused(t, late, sql, "concurrently detached partition")
+			pgtest.Exec(t, late, "ROLLBACK")
+		}
+		pgtest.Exec(t, holding, "ROLLBACK")
+		store := c.ConnectStore(t, 0)
+		pgtest.WaitUntil(t, "the partition is released", func() bool {
+			return pgtest.QueryValue[bool](t, store, "SELECT NOT EXISTS (TABLE slipstream.retained_partition)")
+		})
+		c.ExecPrimary(t, "INSERT INTO scan VALUES (1)")
+		c.WaitUntilCaughtUp(t)
+		checkBounds(false)
 	})
 }

@@ -2,6 +2,7 @@ package plantrace
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -22,7 +23,7 @@ var (
 type Findings struct {
 	// MarkCount is the number of those calls that precede the records.
 	MarkCount uint64
-	// Refusal is the first report of slipstream.raise_refusal. Its message is in the database's encoding.
+	// Refusal is the first report of slipstream.raise_refusal, or errRetainedBound. Its message is in the database's encoding.
 	Refusal *pgwire.Error
 	// IsTransient is set if a newer snapshot can end Refusal.
 	IsTransient bool
@@ -137,7 +138,9 @@ func (c *Collector) consumeReport(code, report string) {
 	case "mark":
 		c.markCount, c.options = c.markCount+1, nil
 	case "trace":
-		c.options = &traceOptions{hasPlans: isSet, primaryHasLargeObjects: text == "t"}
+		largeObjectFlag, text, _ := strings.Cut(text, " ")
+		boundNumber, _ := strconv.ParseUint(text, 10, 16)
+		c.options = &traceOptions{hasPlans: isSet, primaryHasLargeObjects: largeObjectFlag == "t", boundAttributeNumber: uint32(boundNumber)}
 	case "assignment":
 		name, value, _ := strings.Cut(text, "=")
 		c.addAssignment(statement.LowerASCII(name), value, isSet)

@@ -9,7 +9,7 @@ import (
 
 func FuzzCollectorIgnoresFragmentBoundaries(f *testing.F) {
 	f.Add("trace f f key", []byte("{RTE :relid 16390 :requiredPerms 2 :selectedCols\n\t(b 5 8) :insertedCols (b)}\n"), uint(9))
-	f.Add("trace t t key", []byte(`{QUERY :utilityStmt ? :funcid 16400} SQL statement "RESET transaction_isolation"`+"\n"), uint(55))
+	f.Add("trace t t 33 key", []byte(`{QUERY :utilityStmt ? :funcid 16400} SQL statement "RESET transaction_isolation"`+"\n"), uint(55))
 	f.Add("assignment f slipstream.min_lsn=0/1", []byte{}, uint(0))
 	f.Fuzz(func(t *testing.T, report string, tree []byte, splitIndex uint) {
 		collect := func(pieces ...[]byte) []*Findings {

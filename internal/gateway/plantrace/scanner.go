@@ -35,6 +35,8 @@ var (
 	errRepeatableSample = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's",
 		Hint:    "Omit REPEATABLE, or select rows by a hash of their key."}
+	errRetainedBound = &pgwire.Error{Code: pgerrcode.SerializationFailure,
+		Message: "pg_class still has the bound of a concurrently detached partition, which an older transaction on this replica can read through its parent"}
 )
 
 // roleAttributeMembers are the members of selectedCols for the whole row of pg_authid and for the columns of ErrRoleAttributes.
@@ -43,6 +45,8 @@ var roleAttributeMembers = []uint32{7, 10, 12, 13, 15}
 // traceOptions is the report of slipstream.begin_trace.
 type traceOptions struct {
 	primaryHasLargeObjects bool
+	// boundAttributeNumber is that of pg_class.relpartbound if the snapshot has a retained partition, and otherwise 0.
+	boundAttributeNumber uint32
 	// hasPlans is set if a plan follows each query tree that runs. Only the plan omits the unused columns of a view.
 	hasPlans bool
 	// hasCursor is set from the first tree of a DECLARE. PostgreSQL prints it before it expands views and policies.
@@ -102,9 +106,9 @@ func (p *scanner) scan(piece []byte, found *Findings) {
 
 func (p *scanner) finishToken(found *Findings) {
 	// A member is an attribute number plus 7.
-	const cmaxMember, xminMember = 2, 5
+	const cmaxMember, xminMember, wholeRowMember = 2, 5, 7
 	const xidOID, cidOID = 28, 29
-	const largeObjectOID, largeObjectMetadataOID, authIDOID, superuserOID = 2613, 2995, 1260, 10
+	const largeObjectOID, largeObjectMetadataOID, classOID, authIDOID, superuserOID = 2613, 2995, 1259, 1260, 10
 	token := p.token
 	p.token = p.token[:0]
 	if p.policies.findTransactionColumn(p.field, token) {
@@ -164,6 +168,11 @@ func (p *scanner) finishToken(found *Findings) {
 	case ":selectedCols":
 		if p.relationOID == authIDOID && !p.isInSystemView && slices.Contains(roleAttributeMembers, parseNumber()) {
 			found.Failure = ErrRoleAttributes
+		}
+		if p.relationOID == classOID && p.boundAttributeNumber != 0 && found.Refusal == nil {
+			if member := parseNumber(); member == wholeRowMember || member == wholeRowMember+p.boundAttributeNumber {
+				found.Refusal, found.IsTransient = errRetainedBound, true
+			}
 		}
 		if member := parseNumber(); p.relationOID >= change.FirstUserOID && member >= cmaxMember && member <= xminMember {
 			p.selectsTransactionColumn = true

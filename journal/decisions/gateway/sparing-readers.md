@@ -77,3 +77,16 @@ A replica keeps the partition's link for the transactions that began before the 
 - A drop of the table, a change of its columns or its parent's, and a new partition that overlaps it or is the default, count as a change of the parent.
 - The detach of the parent's last partition counts as such a change too.
 - After a second detach, a transaction that began between the two gets `40001` for a later query of the parent.
+## The bound of a retained partition
+
+The planner reads a pending partition's bound from the newest `pg_class`, so the row keeps it. A query that named `relpartbound` was refused, but `SELECT *`, a whole row, a view and computed SQL showed it.
+
+| Option | Outcome |
+|---|---|
+| A guard on `pg_class`, as on `pg_inherits` | Not built. A guard sees no columns, so drivers could not connect beside a long transaction. |
+| Trace every query of `pg_class` | Not built. Each would discard its session's plans, also on replicas that never retain a partition. |
+| Trace them while `slipstream.retained_partition` has a row | Wrong: the gateway reads that under the newest snapshot, and an older one still has the bound. |
+| **Chosen:** trace them while that table's file is not empty | The trace has the selected columns, and `begin_trace` reports whether the query's snapshot has a retained partition. The effect of the word `relpartbound` is gone. |
+
+The file stays until a vacuum truncates it, so after a concurrent detach those queries are slower for a long time. That was not timed.
+`TestBoundOfADetachedPartitionIsNeverShown` has seven forms, all of which showed the bound. The first version missed `COPY pg_class`, which has no tree.
