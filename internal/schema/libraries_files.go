@@ -39,6 +39,9 @@ WITH RECURSIVE root AS (
 const listPostGISFilesSQL = `
 SELECT DISTINCT parts[1], '' FROM regexp_matches(pg_read_file('/proc/self/maps'), ' (/\S*/(?:postgis|lib(?:geos|proj|gdal|sfcgal))[^/\s]*[.]so[^/\s]*)', 'gi') parts`
 
+// creationTimeSQL returns the time of the server's initdb, which is in the system identifier.
+const creationTimeSQL = "(SELECT to_timestamp((system_identifier >> 32) + (system_identifier >> 12 & 1048575) / 1e6) FROM pg_control_system())"
+
 // describeFileChangeSQL returns a fileChange. pg_stat_file truncates to seconds. A missing file has been replaced.
 const describeFileChangeSQL = `
 SELECT changed_at, started_at, pg_current_wal_insert_lsn()::text,
@@ -46,15 +49,16 @@ SELECT changed_at, started_at, pg_current_wal_insert_lsn()::text,
 	OR CASE WHEN changed_at > started_at THEN EXISTS (
 		SELECT FROM pg_stat_activity WHERE datname = current_database() AND (backend_start >= changed_at) IS NOT TRUE
 			AND (backend_type IN ('walsender', 'autovacuum worker')
-				OR usename = session_user AND application_name = 'slipstream' AND pid <> pg_backend_pid()) IS NOT TRUE) ELSE false END
+				OR usename = session_user AND application_name = 'slipstream' AND pid <> pg_backend_pid()) IS NOT TRUE) ELSE false END,
+	current_setting('max_prepared_transactions') <> '0' AND (changed_at > ` + creationTimeSQL + ` OR pg_walfile_name(pg_current_wal_insert_lsn()) !~ '^00000001')
 FROM (SELECT coalesce(max(coalesce((pg_stat_file(path, true)).change, now())), now()) + interval '1 s' FROM unnest($1::text[]) path) files(changed_at),
 	pg_postmaster_start_time() started_at`
 
 // hasPassedSQL tests whether the store has reached a position, or a commit after a time. A seed leaves no commit time,
-// and follows the creation of the store, whose time is in the system identifier.
+// and follows the creation of the store.
 const hasPassedSQL = `
 SELECT position >= $1::pg_lsn OR coalesce(CASE
-	WHEN commit_time = 0 THEN (SELECT to_timestamp((system_identifier >> 32) + (system_identifier >> 12 & 1048575) / 1e6) FROM pg_control_system())
+	WHEN commit_time = 0 THEN ` + creationTimeSQL + `
 	WHEN abs(commit_time) < 1::bigint << 62 THEN timestamptz '2000-01-01 UTC' + abs(commit_time) * interval '1 microsecond' END >= $2, false)
 FROM slipstream.progress ORDER BY position DESC LIMIT 1`
 
@@ -72,6 +76,8 @@ type fileChange struct {
 	// Position is the primary's. HasOlderWriters is set if a session or prepared transaction there can precede the change.
 	Position        string
 	HasOlderWriters bool
+	// CanFollowPrepare is set if a transaction can have been prepared before the change, or on another server, and have outlived a restart.
+	CanFollowPrepare bool
 }
 
 // fileVersion identifies the data that new sessions have. They inherit what the postmaster has loaded, so startTime is set if that can be older.
@@ -86,13 +92,15 @@ func (c *RowComparer) checkLibraryFiles(ctx context.Context, store *pgx.Conn, ch
 		if err != nil {
 			return err
 		}
-		return primary.QueryRow(ctx, describeFileChangeSQL, paths).Scan(&last.ChangeTime, &last.StartTime, &last.Position, &last.HasOlderWriters)
+		return primary.QueryRow(ctx, describeFileChangeSQL, paths).Scan(&last.ChangeTime, &last.StartTime, &last.Position, &last.HasOlderWriters, &last.CanFollowPrepare)
 	}); err != nil {
 		return err
 	}
 	version, restartTime := fileVersion{changeTime: last.ChangeTime.UnixMicro()}, &last.StartTime
 	if last.ChangeTime.After(last.StartTime) {
 		version.startTime, restartTime = last.StartTime.UnixMicro(), nil
+	} else if last.CanFollowPrepare {
+		restartTime = nil
 	}
 	position, isKnown := c.uniformPositions.Load(version)
 	if !isKnown {

@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/tablestate"
+	"slipstream/internal/testsupport"
 )
 
 // The tests share their installation of PostgreSQL, so a view in place of pg_config names a directory of zones that no session loads.
@@ -63,4 +64,40 @@ func TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate(t *testing.T) {
 		GRANT EXECUTE ON FUNCTION pg_stat_file(text, boolean), pg_ls_dir(text, boolean, boolean) TO unprivileged;
 		UPDATE slipstream.progress SET position = 'FFFF/0'`)
 	checkResult("with the documented privileges", nil)
+}
+
+// A prepared transaction keeps the values of the files that its session had, also after a restart.
+func TestUnsentRowsFollowATransactionThatWasPreparedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, nil)
+	conn := server.Open(t)
+	directory := pgtest.QueryValue[string](t, conn, "SELECT current_setting('data_directory') || '/pg_commit_ts'")
+	pgtest.Exec(t, conn, fmt.Sprintf(`CREATE SCHEMA slipstream; CREATE TABLE slipstream.progress AS SELECT pg_lsn '0/1' AS position, 1::bigint AS commit_time;
+		CREATE VIEW slipstream.pg_config AS SELECT 'CONFIGURE' AS name, $$'--with-system-tzdata=%s'$$ AS setting`, directory))
+	pgtest.Exec(t, conn, "BEGIN; CREATE TABLE event (); PREPARE TRANSACTION 'early'")
+	pgtest.Exec(t, conn, fmt.Sprintf("COPY (SELECT) TO '%s/Portugal'; SELECT pg_sleep_until((pg_stat_file('%[1]s/Portugal')).change + interval '1 s')", directory))
+	restart := func(settings map[string]string) {
+		testsupport.RequireNoError(t, errors.Join(server.OverrideSettings(settings), server.Start(t.Context())))
+		conn = server.Open(t)
+		// The store has a commit that follows the restart.
+		pgtest.Exec(t, conn, `UPDATE slipstream.progress SET position = pg_current_wal_insert_lsn(),
+			commit_time = extract(epoch FROM now() - '2000-01-01 UTC') * 1e6`)
+	}
+	checkFirstRow := func(description string, expected error) {
+		t.Helper()
+		comparer := NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) {
+			primary := server.Open(t)
+			_, err := primary.Exec(ctx, "SET search_path = slipstream, pg_catalog")
+			return primary, err
+		})
+		if err := comparer.CompareUnsentRows(t.Context(), conn, &tablestate.RowCheck{DigestSQL: "timezone('Portugal', moment)"}, nil); !errors.Is(err, expected) {
+			t.Errorf("%s: the result is %v, expected %v", description, err, expected)
+		}
+	}
+	restart(nil)
+	checkFirstRow("while the transaction is prepared", errUpdatedLibrary)
+	pgtest.Exec(t, conn, "COMMIT PREPARED 'early'")
+	checkFirstRow("before its commit is applied", errEarlierRows)
+	restart(map[string]string{"max_prepared_transactions": "0"})
+	checkFirstRow("on a primary without prepared transactions", nil)
 }

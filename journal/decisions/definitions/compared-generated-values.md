@@ -71,8 +71,16 @@ Sessions differ only if the files have changed since one of them began. So the t
 So the store first assigns the old inputs to themselves, and a changed value causes the copy. That writes each updated row twice. It also precedes the delete of a key change.
 An update of a keyless table has no such lookup, and keeps the copy.
 
-**Open.** A role that cannot call `pg_stat_file` keeps the copy too. Without a change since the primary's start, a commit after that start stands for the position.
-That would accept a transaction that was prepared before an update and a restart, and has committed before a lagging replica's first check.
+**Open.** A role that cannot call `pg_stat_file` keeps the copy too.
+
+**Prepared transactions.** Without a change since the primary's start, a commit after that start stands for the position. That accepted a transaction that was prepared
+before an update and a restart, and had committed before a lagging replica's first check (`TestUnsentRowsFollowATransactionThatWasPreparedBeforeARestart`).
+
+| Option | Verdict |
+|---|---|
+| Recognize the commit of a prepared transaction | pgoutput sends it like any other, unless the slot decodes two phases. |
+| Always require the position | Each start of a replica would copy such a table once, on every primary. |
+| **Require it if the primary allows prepared transactions, and the change follows its `initdb` or it has been promoted** | Chosen. A server that has one cannot start with `max_prepared_transactions = 0`, the default. |
 
 **Tests.** `TestUnsentValueOfATimeZoneCausesNoCopy`, `TestUpdateKeepsTheValueOfEarlierZoneFiles` and `TestUnsentRowsNeedSessionsThatFollowTheLibraryUpdate`.
 They change no zone file that a session loads, because the tests share their installation of PostgreSQL.
