@@ -107,7 +107,7 @@ The primary confirms no expression with an extension's function, a mutable one, 
   - The table has no key, and the write is an update.
   - Slipstream's role cannot read the files' times. Use a trigger in place of the generated column.
 
-  A replica's first write can also copy it once, if the files are newer than the primary's start, or the replica has no commit since that start.
+  A replica's first write can also copy it once, if the files are newer than the primary's start, the replica has no commit since that start, or a prepared transaction can precede them.
 - **Updates of a library.** When a version changes on the primary, the tables that use it are copied. After a restart of the primary, replicas publish no later commit until they have its versions.
 - **glibc.** On a host with only the locales `C`, `C.UTF-8` and `POSIX`, Slipstream creates the collation `slipstream.libc_version` to read its version. For a C library without a version, such as musl, the platform and the compiler in `version()` stand for it.
 - **Abbreviations.** A writer's `timezone_abbreviations` or `TimeZone` can redefine a zone of up to six letters, such as `IST`, or an offset such as `+05`. A constant one refuses the table, and each row that passes one causes a copy. Use full names, such as `Asia/Kolkata`.

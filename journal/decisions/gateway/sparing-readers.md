@@ -73,10 +73,11 @@ A change that needs a table's lock waits 100 to 200 ms for the table's readers, 
 
 A replica keeps the partition's link for the transactions that began before the detach. Until they have ended:
 
-- A query that reads `pg_inherits` or names `relpartbound`, as those of `\d` and `pg_dump` do, waits for up to 5 s and then gets `40001`. Through `*` or a view, the table's `relpartbound` is still set.
+- A query that reads `pg_inherits` or `relpartbound`, as those of `\d` and `pg_dump` do, waits for up to 5 s and then gets `40001`.
 - A drop of the table, a change of its columns or its parent's, and a new partition that overlaps it or is the default, count as a change of the parent.
 - The detach of the parent's last partition counts as such a change too.
 - After a second detach, a transaction that began between the two gets `40001` for a later query of the parent.
+
 ## The bound of a retained partition
 
 The planner reads a pending partition's bound from the newest `pg_class`, so the row keeps it. A query that named `relpartbound` was refused, but `SELECT *`, a whole row, a view and computed SQL showed it.
