@@ -85,6 +85,7 @@ func addScaleFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.StringVar(&o.Source, "source", o.Source, "the relays' source: auto, wal or pgoutput")
 	flags.StringVar((*string)(&o.StoreMedium), "store-medium", string(o.StoreMedium), "where the stores keep their files: disk, memory, or auto for memory if there are at least three and they fit")
 	flags.StringVar(&o.PostgresBinDirectory, "pg-bin", "", "directory of the PostgreSQL programs (default: the newest installed)")
+	flags.IntVar(&o.BasePort, "base-port", 0, "first port of a range of loopback ports: one for the primary, then two for each relay, replica and router, then one for each other server (default: free ports)")
 	flags.StringVar(&o.Executable, "slipstream", "", "the slipstream program (default: beside this one, or on PATH)")
 	flags.StringVar(&o.Directory, "data-dir", "", "empty directory for the nodes' data, which is kept (default: a temporary one, which is removed)")
 }

@@ -105,7 +105,7 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 		Directory: options.Directory, Executable: options.Executable, PostgresBinDirectory: options.PostgresBinDirectory,
 		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: options.StoreMedium,
 		PrimarySettings: primarySettings, StoreSettings: r.getStoreSettings(), RouterCount: options.RouterCount,
-		RoutesWrites: options.Scenario == routerCostScenario,
+		RoutesWrites: options.Scenario == routerCostScenario, BasePort: options.BasePort,
 		PreparePrimary: func(ctx context.Context, dsn string) error {
 			r.logger.Info("loading the primary", "shipments", options.Dataset.ShipmentCount, "directory", options.Directory)
 			if err := options.Dataset.Create(ctx, dsn, options.Seed, false); err != nil {

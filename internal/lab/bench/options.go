@@ -49,6 +49,8 @@ type Options struct {
 	Directory            string `json:"-"`
 	Executable           string `json:"-"`
 	PostgresBinDirectory string `json:"-"`
+	// BasePort is the first of the consecutive loopback ports that the servers use. With zero they use free ports.
+	BasePort int `json:"-"`
 	// ManifestPath names the cluster.json of an existing deployment to drive. Nothing is started then.
 	ManifestPath string `json:"-"`
 	// ExternalTargets are further replicas of that deployment's primary, each as SYSTEM=DSN.
