@@ -46,19 +46,44 @@ func Find(binDirectory string) (Installation, error) {
 
 // List returns the installation in binDirectory or, if that is empty, in $SLIPSTREAM_PG_BIN. Without either it returns
 // one for each supported major version on PATH or in a Debian or Red Hat package directory, oldest first, and at least one.
+// If there is none, it returns those that scripts/find-postgres has installed.
 func List(binDirectory string) ([]Installation, error) {
 	if binDirectory = cmp.Or(binDirectory, os.Getenv(BinDirectoryVariable)); binDirectory != "" {
 		installation, err := inspectProgram(filepath.Join(binDirectory, "postgres"))
 		return []Installation{installation}, err
 	}
-	var programs []string
+	programs := findPrograms("/usr/lib/postgresql/*/bin/postgres", "/usr/pgsql-*/bin/postgres")
 	if program, err := exec.LookPath("postgres"); err == nil {
-		programs = append(programs, program)
+		programs = slices.Insert(programs, 0, program)
 	}
-	for _, pattern := range []string{"/usr/lib/postgresql/*/bin/postgres", "/usr/pgsql-*/bin/postgres"} {
+	return listWithFallback(programs, getCacheDirectory())
+}
+
+// getCacheDirectory returns the directory into which scripts/find-postgres installs for this account.
+func getCacheDirectory() string {
+	if directory, err := os.UserCacheDir(); err == nil && os.Geteuid() != 0 {
+		return filepath.Join(directory, "slipstream")
+	}
+	return "/var/cache/slipstream"
+}
+
+func findPrograms(patterns ...string) (programs []string) {
+	for _, pattern := range patterns {
 		matches, _ := filepath.Glob(pattern) // Fails only for a malformed pattern.
 		programs = append(programs, matches...)
 	}
+	return programs
+}
+
+// listWithFallback returns the installations of programs or, if none is supported, those in cacheDirectory.
+func listWithFallback(programs []string, cacheDirectory string) ([]Installation, error) {
+	if installations, err := inspectPrograms(programs); err == nil {
+		return installations, nil
+	}
+	return inspectPrograms(append(programs, findPrograms(filepath.Join(cacheDirectory, "postgresql-*/bin/postgres"))...))
+}
+
+func inspectPrograms(programs []string) ([]Installation, error) {
 	var installations []Installation
 	failures := []error{fmt.Errorf("no PostgreSQL %d to %d found on PATH, in /usr/lib/postgresql or in /usr/pgsql-*: "+
 		"install the server package, or set --pg-bin", MinimumMajorVersion, MaximumMajorVersion)}
