@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -14,6 +16,8 @@ const (
 	standbySignalFile = "standby.signal"
 	promoteSignalFile = "promote"
 )
+
+const backupLabelFile = "backup_label"
 
 // NoPageImagesSetting is the line of postgresql.auto.conf that turns page images off.
 const NoPageImagesSetting = "full_page_writes = off\n"
@@ -27,12 +31,17 @@ func (d ControlData) IsShutDown() bool { return d["Database cluster state"] == "
 // ReadControlData returns no error, and none of the usual labels, if the control file is unreadable.
 func (s *Server) ReadControlData(ctx context.Context) (ControlData, error) {
 	output, err := s.ReadProgramOutput(ctx, "pg_controldata", ChildDirectory+"/data")
-	data := ControlData{}
-	for line := range strings.Lines(output) {
+	return parseLabeledValues(output), err
+}
+
+// parseLabeledValues parses lines of the form "label: value".
+func parseLabeledValues(text string) map[string]string {
+	values := map[string]string{}
+	for line := range strings.Lines(text) {
 		label, value, _ := strings.Cut(line, ":")
-		data[label] = strings.TrimSpace(value)
+		values[label] = strings.TrimSpace(value)
 	}
-	return data, err
+	return values
 }
 
 // prepareRecovery reports whether the server will start as a standby, and so needs requestPromotion.
@@ -44,8 +53,11 @@ func (s *Server) prepareRecovery(ctx context.Context) (needsPromotion bool, err 
 	if err != nil {
 		return false, err
 	}
+	if err := s.removeUnusableTwoPhaseFiles(ctx, data); err != nil {
+		return false, err
+	}
 	// A standby would wait for the missing WAL of an incomplete backup, where crash recovery fails.
-	if !s.hasFile(standbySignalFile) && (data.IsShutDown() || data["wal_level setting"] != "replica" || s.hasFile("backup_label") || s.canLackPages(data)) {
+	if !s.hasFile(standbySignalFile) && (data.IsShutDown() || data["wal_level setting"] != "replica" || s.hasFile(backupLabelFile) || s.canLackPages(data)) {
 		return false, nil
 	}
 	return true, s.replaceFile(standbySignalFile, "")
@@ -55,8 +67,15 @@ func (s *Server) prepareRecovery(ctx context.Context) (needsPromotion bool, err 
 // would require all pages at the point of that promotion, even those of a file whose removal comes later in the WAL.
 func (s *Server) canLackPages(data ControlData) bool {
 	settings, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postgresql.auto.conf")) // The file is optional.
-	return data["Minimum recovery ending location"] != "0/0" &&
+	return data["Minimum recovery ending location"] != "0/0" && !s.hasUnfinishedPromotion(data) &&
 		(data["Latest checkpoint's full_page_writes"] == "off" || strings.Contains(string(settings), NoPageImagesSetting))
+}
+
+// hasUnfinishedPromotion reports whether a promotion has created a timeline that the control file does not name. Crash recovery
+// would continue the older timeline, and the next recovery as a standby would look for its checkpoint on the newer one.
+func (s *Server) hasUnfinishedPromotion(data ControlData) bool {
+	timeline, err := strconv.ParseUint(data["Min recovery ending loc's timeline"], 10, 32)
+	return err == nil && s.hasFile(fmt.Sprintf("pg_wal/%08X.history", timeline+1))
 }
 
 // requestPromotion takes effect at the end of the WAL. The postmaster ignores it before it has a startup process.

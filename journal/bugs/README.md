@@ -455,6 +455,7 @@
 - [`durable_lsn` is 0/0 for a moment after a restart](store/durable-position-after-restart.md)
 - [A failing image counted as healthy](store/failing-image-reported-healthy.md)
 - [A store process that hung in a futex outside apply was never detected](store/futex-hang.md)
+- [A crash during a checkpoint lost a prepared transaction, and a second one brought it back](store/future-two-phase-file.md)
 - [One hang counted as two resolutions](store/hang-counted-twice.md)
 - [One lost file discarded an intact image](store/lost-file-discarded-image.md)
 - [A lost image file went unnoticed until a clean stop deleted the only copy](store/lost-image-files.md)
@@ -484,6 +485,7 @@
 - [A prepared label rename blocked writers](testing/prepared-label-rename.md)
 - [A Query after a failed Execute got a ReadyForQuery](testing/query-after-failed-execute.md)
 - [The reduced limit for slow tables renewed itself](testing/reduced-limit-renewed-itself.md)
+- [Eleven reproductions of earlier releases' bugs did not pass](testing/reproductions-of-earlier-releases.md)
 - [Fault runs that earlier checks had left out](testing/runs-on-one-machine.md)
 - [A very short timeout of the database kept nodes from connecting](testing/short-timeouts-end-connections.md)
 - [Tests failed when the machine paused](testing/tests-that-depend-on-speed.md)

@@ -17,5 +17,4 @@ Cost: each check runs one more query, and reads the changed segments and one oth
 
 Not covered: changed content at an unchanged size among the statuses since the last checkpoint that the guard has seen, and `pg_multixact`.
 
-Open: on PostgreSQL 18, a replica that was killed twice within seconds while it served a clone reported "has changed within its first 3740 bytes" after its next checkpoint, and seeded.
-No file had been altered. About 500 further kills of replicas and of bare servers, beside prepared transactions, savepoints and checkpoints, did not repeat it, and the record has only a checksum, so the transaction is unknown.
+A report of a changed file after two crashes was correct: [PostgreSQL had lost a prepared transaction and found it again](future-two-phase-file.md).
