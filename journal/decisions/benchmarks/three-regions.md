@@ -63,3 +63,7 @@ A region's replicas now wait for a first logical seed too; that was not run agai
 A destroyed machine cost its reads about 0.4 s. The replacement cloned a peer in 8 s. The slowest reads came later, about when the benchmark began its checksums. Lag was 28 / 191 / 526.
 
 **The target of 1M reads a second was not run.** Here a router needs about 125 µs for a read, and its tunnel more, so it would take 125 cores of routers. Whether replicas and routers scale linearly up to that is not shown.
+
+## Question after pools were shared among addresses
+
+Do 50 replicas now carry 60,000 clients from more machines than a pool has connections, and does the read rate grow linearly with the routers? The replicas of the [trace](time-on-separate-machines.md) get routers and clients in steps.
