@@ -64,6 +64,25 @@ A destroyed machine cost its reads about 0.4 s. The replacement cloned a peer in
 
 **The target of 1M reads a second was not run.** Here a router needs about 125 µs for a read, and its tunnel more, so it would take 125 cores of routers. Whether replicas and routers scale linearly up to that is not shown.
 
-## Question after pools were shared among addresses
+## After pools were shared among addresses
 
 Do 50 replicas now carry 60,000 clients from more machines than a pool has connections, and does the read rate grow linearly with the routers? The replicas of the [trace](time-on-separate-machines.md) get routers and clients in steps.
+
+One region, 50 replicas, 32 routers and 20 client machines, all with 4 cores. TLS on both sides of a router, `--pool-size 16`, and every client machine connected to every router, so each pool saw 20 addresses.
+60,000 clients logged in within 17 to 23 s. Latency counts from a read's scheduled time, and is that of the median client machine, with the worst in parentheses. One run each; no answer was wrong.
+
+| Offered | p50; p99; p99.9; slowest, in ms | Errors |
+|---|---|---|
+| 40,000 reads/s from 7,500 clients on 4 routers, no writes | 17; 331; 472; 652 (45; 504; 765; 964) | 0 |
+| 100,000 reads/s from 60,000 clients, no writes | 11; 406; 900; 1,703 (57; 874; 1,155; 2,572) | 0 |
+| 220,000 reads/s, no writes | 29; **1,167; 4,724; 9,073** (356; 11,966; 14,528; 17,281) | 2,575 of 4.4M were never sent, because their clients were behind |
+| 60,000 reads/s, 40,000 bookings/s and a 5M-row rebill. Two replicas' machines are destroyed during it. | 13; 225; 470; 1,167 (35; 291; 522; 4,286) | **0** of 4.2M |
+
+In the last run the replicas had 0.6 idle cores on average. The median replica's lag was 0.7 s at p99, and the worst of the 47 that were probed refused reads for 39 s.
+
+**The rate did not grow linearly:** four routers carried 10,000 reads a second each, and 32 were past their limit at 6,900 each. At that rate a router's process used 0.7 cores (100 µs a read, with 1,000 probes a second),
+and its machine 1.9, beside 0.7 that the host withheld. A replica's Go process used 0.66 cores for 4,400 reads a second, and its machine 2.8. The rest of each machine's time is the store's and the tunnels', which this run did not separate.
+The hosts withheld over 2 cores from several machines of each role, and their clients have the worst latencies. Routers also dropped replicas for a moment that had not answered a probe within 350 ms.
+
+**1M reads a second were not reached.** At 100 µs they need 100 cores in router processes, and at 150 µs 150 in gateways, which is 3 on each of 50 replicas, before the stores' time. So the target needs replicas with about 16 cores.
+Every router probes every replica 20 times a second, so that cost grows with the product of the two numbers.
