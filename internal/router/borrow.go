@@ -145,7 +145,9 @@ func (s *session) waitForClaim(r *replica, request claim, deadline time.Time) (*
 			err = &pgwire.Error{Code: pgerrcode.TooManyConnections, Hint: "Shorten the transactions, or raise the router's --pool-size.",
 				Message: fmt.Sprintf("none of the router's connections to replica %s became free within %s", r.address,
 					s.server.config.ConnectTimeout)}
-		case s.routing.HasAlternative(view.states, func(id routing.ReplicaID) bool { return view.find(id).connections.hasCapacity() }):
+		case s.routing.HasAlternative(view.states, func(id routing.ReplicaID) bool {
+			return view.find(id).connections.canGrant(s.pool, request.state != nil)
+		}):
 			err = errReplicaUnusable
 		default:
 			continue

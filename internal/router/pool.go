@@ -356,6 +356,14 @@ func (s *connectionSet) hasCapacity() bool {
 	return s.slotCount < s.limit || s.idle.Len() > 0
 }
 
+// canGrant reports whether a claim for p would probably not be queued. mayReuse is false for a login.
+func (s *connectionSet) canGrant(p *pool, mayReuse bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	own := s.partitions[p]
+	return s.slotCount < s.limit || s.idle.Len() > 0 && s.mayReplace() || mayReuse && own != nil && len(own.idle) > 0
+}
+
 func (s *connectionSet) hasWaiters() bool {
 	_, _, waiterCount := s.getCounts()
 	return waiterCount > 0

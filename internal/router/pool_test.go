@@ -201,3 +201,21 @@ func TestWaiterBehindBlockedReplacementsGetsAConnectionOfItsPool(t *testing.T) {
 		t.Errorf("the waiter has not got the released connection of its pool; %d connections are idle", set.idle.Len())
 	}
 }
+
+func TestReplicaWithBlockedReplacementsOffersOnlyReuse(t *testing.T) {
+	set, idlePool, otherPool, now := &connectionSet{limit: minOpeningLimit + 1}, &pool{}, &pool{}, time.Unix(0, 0)
+	idlePool.sessionCount.Store(1)
+	idle := &connection{}
+	set.acquire(&claim{pool: idlePool, mayOpen: true}, now)
+	set.adopt(idle, idlePool, now)
+	set.release(idle, now)
+	for range minOpeningLimit {
+		set.acquire(&claim{pool: otherPool, mayOpen: true}, now)
+	}
+	if set.canGrant(otherPool, true) || set.canGrant(idlePool, false) || !set.canGrant(idlePool, true) {
+		t.Error("canGrant must be true only for a claim that can reuse the idle connection")
+	}
+	if set.adopt(&connection{}, otherPool, now); !set.canGrant(otherPool, true) {
+		t.Error("canGrant is false although the idle connection may be replaced")
+	}
+}
