@@ -114,6 +114,7 @@
 ## Router
 
 - [Measuring the router](router/benchmark.md)
+- [Sharing connections among client addresses](router/client-addresses.md)
 - [The cost of a read through the router](router/read-cost.md)
 - [One endpoint that hides failing replicas](router/routing-and-failover.md)
 - [Writes through a router](router/writes.md)

@@ -3,6 +3,8 @@ package router
 import (
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -27,12 +30,30 @@ const addressFixture = `
 func TestClientAddresses(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, clustertest.Options{Fixture: addressFixture, ConfigureNode: func(config *cluster.NodeConfig) {
-		if config.Role == cluster.RoleReplica {
-			rules := []string{"", "host all all 127.0.0.7/32 reject\nhost all all 127.0.0.8/32 scram-sha-256\n"}[config.Index] + "host all all all md5\n"
+		if config.Role == cluster.RoleReplica && config.Index == 1 {
+			const rules = "host all all 127.0.0.7/32 reject\nhost all all 127.0.0.8/32 md5\nhost all all all scram-sha-256\n"
 			config.Arguments = append(slices.Clone(config.Arguments), "--hba-file", testsupport.WriteFile(t, "pg_hba.conf", rules))
 		}
 	}}, "--pool-size", "1")
-	f.runInOrder(t, namedTest{"shared connection", testAddressFollowsClient}, namedTest{"other host rules", testHostRulesOfSharedConnection})
+	f.loadHostRules(t, "")
+	f.runInOrder(t, namedTest{"shared connection", testAddressFollowsClient}, namedTest{"other host rules", testHostRulesOfSharedConnection},
+		namedTest{"changed host rules", testChangedHostRules})
+}
+
+// loadHostRules returns when replica 0 applies rules, and admits the addresses that they do not match.
+func (f *fleet) loadHostRules(t *testing.T, rules string) {
+	t.Helper()
+	marker := fmt.Sprint("marker", len(rules))
+	content := "local all all trust\nhost all " + marker + " all reject\n" + rules + "host all,replication all all scram-sha-256\n"
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(f.Primary.DataDirectory(), "pg_hba.conf"), []byte(content), 0o600))
+	f.ExecPrimary(t, "SELECT pg_reload_conf()")
+	config, err := pgconn.ParseConfig(f.Replicas[0].DSN())
+	testsupport.RequireNoError(t, err)
+	config.User = marker
+	pgtest.WaitUntil(t, "the replica has the host rules", func() bool {
+		_, err := pgconn.ConnectConfig(t.Context(), config)
+		return err != nil && strings.Contains(err.Error(), "pg_hba.conf rejects")
+	})
 }
 
 // connectFrom is connect from the address 127.0.0.hostNumber.
@@ -49,7 +70,10 @@ func (f *fleet) connectFrom(t *testing.T, hostNumber byte) *client {
 
 func testAddressFollowsClient(t *testing.T, f *fleet) {
 	clients := []*client{f.connectFrom(t, 3), f.connectFrom(t, 4), f.connectFrom(t, 4)}
-	processID := clients[0].query("SELECT pg_backend_pid()")
+	pgtest.WaitUntil(t, "clients at different addresses share a backend", func() bool {
+		processID := clients[0].query("SELECT pg_backend_pid()")
+		return !strings.HasPrefix(processID, "!") && clients[1].query("SELECT pg_backend_pid()") == processID
+	})
 	for index, test := range []struct{ sql, expected string }{
 		{"SELECT inet_client_port()", "PORT"},
 		{"SELECT host(inet_client_addr())", "127.0.0.HOST"},
@@ -72,7 +96,6 @@ func testAddressFollowsClient(t *testing.T, f *fleet) {
 	}
 	// The plan of a failed statement's function stays cached too.
 	clients[0].expect("SELECT length(host(inet_client_addr())) / 0", "!22012 I")
-	clients[1].expect("SELECT pg_backend_pid()", processID)
 	clients[1].expect("SELECT secret FROM host_secret", "secret4 I")
 	// Dynamic SQL makes the connection private, so it comes last.
 	clients[0].expect("SELECT query_to_xml('TABLE host_secret', false, true, '')::text ~ 'secret3'", "t I")
@@ -90,4 +113,16 @@ func testHostRulesOfSharedConnection(t *testing.T, f *fleet) {
 	admitted.expect("TABLE own_address", "127.0.0.6 I")
 	rejected.expect("TABLE own_address", "!28000 closed")
 	admitted.expect("TABLE own_address", "127.0.0.6 I")
+}
+
+func testChangedHostRules(t *testing.T, f *fleet) {
+	rejected, admitted := f.connectFrom(t, 5), f.connectFrom(t, 6)
+	admitted.expect("BEGIN", "T") // An idle connection could expire.
+	f.loadHostRules(t, "host all all 127.0.0.5/32 reject\n")
+	admitted.expect("COMMIT", "I")
+	rejected.expect("TABLE own_address", "127.0.0.5 I") // The connection is older than the rule.
+	f.useOnly(t, 1)
+	f.useOnly(t, 0)
+	admitted.expect("TABLE own_address", "127.0.0.6 I")
+	rejected.expect("TABLE own_address", "!28000 closed")
 }

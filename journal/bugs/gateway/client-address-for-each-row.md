@@ -5,6 +5,7 @@
 **Cause.** The replacements of the four address functions and of `system_user` read the session's client file at each call.
 
 **Fix.** Their inner functions are `IMMUTABLE`, so the planner puts the value into the replacement's cached plan. A plan belongs to one session, and the file is written before its first query.
+A router's connection [discards those plans](../../decisions/router/client-addresses.md) when its client changes.
 
 **Rejected.** A cache in a setting, which a client could overwrite to pass the policy.
 
