@@ -81,6 +81,7 @@
 - [One commit stalled apply for 4 s for each slow table](apply/many-slow-tables.md)
 - [Changes that merged into another kind kept every batch small](apply/merged-changes-unmeasured.md)
 - [A removed socket stalled a replica whose apply had failed](apply/removed-socket-after-apply-failure.md)
+- [Rolled-back DDL during a deferral stalled apply](apply/rolled-back-ddl-during-deferral.md)
 - [The limit on row statements cancelled a backlog of small commits](apply/row-limit-for-batches.md)
 - [Unpublished rows preceded the error of an isolation reset](apply/rows-before-snapshot-check.md)
 - [A savepoint in another database stopped a new decoder](apply/savepoint-in-other-database.md)
@@ -488,6 +489,7 @@
 - [Eleven reproductions of earlier releases' bugs did not pass](testing/reproductions-of-earlier-releases.md)
 - [Fault runs that earlier checks had left out](testing/runs-on-one-machine.md)
 - [A very short timeout of the database kept nodes from connecting](testing/short-timeouts-end-connections.md)
+- [The checker did not recognize an interrupted copy](testing/snapshot-of-interrupted-copy.md)
 - [Tests failed when the machine paused](testing/tests-that-depend-on-speed.md)
 - [Three tests checked less than they claimed](testing/tests-that-lost-their-checks.md)
 - [The word "prepare" exhausted a session limit](testing/word-prepare.md)
