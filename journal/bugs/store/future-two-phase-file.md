@@ -26,7 +26,7 @@ A file that damage has truncated is now treated like a missing one: a decided tr
 **Wrong guesses.** The guard's bounds hold for subtransactions, transactions that a crash aborted, a redo of `ZEROPAGE`, `TrimCLOG`, restartpoints and shutdown checkpoints. About 1,000 kills at random times did not reproduce the report.
 
 **Measured.** On PostgreSQL 18.6, replicas applied segmented transactions beside forced checkpoints, and nearly half of the kills came as soon as a file appeared in `pg_twophase`.
-Before the fix a replica reported the change after 4 kills. With the removal of future files, a replica on disk and one in memory took 276 kills, 123 of them at such a file, without a report or a seed.
+Before the fix a replica reported the change after 4 kills. With the removal of future files, a replica on disk and one in memory took 276 kills, 123 of them at such a file, without a report or a seed. With both rules, three replicas on 17.10 took 267 kills, 106 of them at such a file, with the same result.
 
 **Test.** `TestRecoveryKeepsTransactionsPreparedAfterItsCheckpoint`. Its future files are harmless before PostgreSQL 17.
 
