@@ -104,6 +104,7 @@ func TestIndexSettingsChangeWithoutARestart(t *testing.T) {
 	writeConfig(`exclude-index = ["by_balance", "by_code", "by_amount", "account_email_key"]
 		replica-index = ["CREATE INDEX own ON account (region, balance)", "CREATE INDEX by_balance ON account (balance DESC)"]`)
 	waitForIndexes(0, "by_region", "own")
+	pgtest.WaitUntil(t, "the job of the second index has failed", func() bool { return len(c.GetReplicaStatus(t, 0).SchemaProblems) > 0 })
 	expectOutput(t, []string{"status", "--admin-url", adminURL}, 0, "the primary has an index with the name by_balance")
 
 	// An invalid file changes nothing. A renamed index leaves its pattern, and one that becomes the key is built.

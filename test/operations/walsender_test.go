@@ -22,9 +22,11 @@ func TestStatusReportsASaturatedWALSender(t *testing.T) {
 		result := runSlipstream(t, "status", "--admin-url", c.Relays[0].AdminURL())
 		return result.status == 1 && strings.Contains(result.stdout, "walsender on the primary is saturated") && strings.Contains(result.stdout, "Lock:relation")
 	})
-	if walSender := c.GetRelayStatus(t, 0).WALSender; walSender.Utilization == 0 || walSender.BacklogBytes == 0 {
-		t.Errorf("the walsender is %+v, expected a utilization and a backlog", walSender)
-	}
+	// A sample has no walsender while the relay replaces a silent one.
+	pgtest.WaitUntil(t, "the saturated walsender has a utilization and a backlog", func() bool {
+		walSender := c.GetRelayStatus(t, 0).WALSender
+		return walSender.IsSaturated && walSender.Utilization > 0 && walSender.BacklogBytes > 0
+	})
 	pgtest.Exec(t, blocker, "ROLLBACK")
 	pgtest.WaitUntil(t, "the walsender has caught up", func() bool {
 		status := c.GetRelayStatus(t, 0)
