@@ -10,11 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
+	"slipstream/internal/notify"
 	"slipstream/internal/operator"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
@@ -26,7 +29,12 @@ import (
 	"slipstream/internal/verify"
 )
 
-const resyncPollPeriod = 100 * time.Millisecond
+const (
+	resyncPollPeriod = 100 * time.Millisecond
+	// Apply waits during each attempt to request a copy, and continues for resyncRetryDelay after one.
+	maxResyncAttempts = 10
+	resyncRetryDelay  = time.Second
+)
 
 // newOperatorHandlers returns the admin endpoints that act on the replica.
 func (n *node) newOperatorHandlers() map[string]http.Handler {
@@ -171,19 +179,12 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 		return response, err
 	}
 	defer primary.Close(conn)
-	var tables []tablestate.Table
-	if err := tablesync.RunBetweenCommits(engine, func(change.Position) error {
-		defer n.medium.RequireImage() // The log does not have the request.
-		return tablesync.ChangeTableStates(ctx, conn, func() (err error) {
-			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
-				return err
-			}
-			if err := store.TerminateMaintenance(ctx, conn, tables); err != nil {
-				return err
-			}
-			return requestCopies(ctx, conn, tables, n.config.Schema)
-		})
-	}); err != nil {
+	tables, err := n.recordResync(ctx, engine, conn, request.Tables)
+	// The terminated maintenance can start again before the request has its locks.
+	for attempt := 1; attempt < maxResyncAttempts && isLockTimeout(err) && notify.Sleep(ctx, resyncRetryDelay); attempt++ {
+		tables, err = n.recordResync(ctx, engine, conn, request.Tables)
+	}
+	if err != nil {
 		return response, err
 	}
 	response.Tables = tablestate.FormatNames(tables)
@@ -205,6 +206,28 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 			}
 		}
 	}
+}
+
+// recordResync requests the copies of the tables with these names, or changes nothing.
+func (n *node) recordResync(ctx context.Context, engine *apply.Engine, conn *pgx.Conn, names []string) (tables []tablestate.Table, err error) {
+	err = tablesync.RunBetweenCommits(engine, func(change.Position) error {
+		defer n.medium.RequireImage() // The log does not have the request.
+		return tablesync.ChangeTableStates(ctx, conn, func() (err error) {
+			if tables, err = selectTables(ctx, conn, names); err != nil {
+				return err
+			}
+			if err := store.TerminateMaintenance(ctx, conn, tables); err != nil {
+				return err
+			}
+			return requestCopies(ctx, conn, tables, n.config.Schema)
+		})
+	})
+	return tables, err
+}
+
+func isLockTimeout(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverError.Code == pgerrcode.LockNotAvailable
 }
 
 // checkCopies reports whether all requested tables are ready. It fails for one that has been dropped or refused instead.
