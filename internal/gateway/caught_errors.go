@@ -24,10 +24,6 @@ const (
 	// superuserWord is the word that describeDefinitionsSQL adds to a SECURITY DEFINER function of a superuser of the primary.
 	superuserWord = "slipstream_superuser_function"
 
-	// Most locales are unused, so a missing one counts only for a statement with one of collationWords. Without them, only SQL from
-	// a table or a parameter can name it, and only WHEN OTHERS or a SQLSTATE catches the error, of which a standby without the locale also has one.
-	collationWords = "collate undefined_object syntax_error_or_access_rule_violation"
-
 	hiddenErrorSuffix = ", and an exception handler could hide that"
 )
 
@@ -56,7 +52,7 @@ type unavailableKind string
 const (
 	// kindMissing is a name whose lookup fails, which leaves no trace.
 	kindMissing unavailableKind = "missing"
-	// kindLocale is such a name: that of a collation which only the primary's initdb has imported.
+	// kindLocale is the placeholder of a collation that only the primary's initdb has imported (locales.sql).
 	kindLocale unavailableKind = "locale"
 	// kindDenied is a function that a replica lets nobody, or fewer roles than the primary, call.
 	kindDenied unavailableKind = "denied"
@@ -76,7 +72,7 @@ var unavailableEffects = map[unavailableKind]statementEffects{
 
 type unavailableObject struct {
 	kind unavailableKind
-	// functionOID is zero for other objects. name is empty for a function that a query can call without a word.
+	// functionOID is also that of a kindLocale, and zero for other objects. name is empty for a function that a query can call without a word.
 	functionOID   uint32
 	name, library string
 }
@@ -128,6 +124,9 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 		} else {
 			i.byWord[token] |= effect
 		}
+		if object.kind == kindLocale {
+			effect = localeEffects
+		}
 		if object.functionOID != 0 {
 			i.byOwner[object.functionOID] |= effect
 			i.byCall[object.functionOID] |= effect
@@ -141,8 +140,7 @@ func (i *effectIndex) addUnavailableObjects(objects []unavailableObject) {
 		i.addWords("regtype regconfig regdictionary regcollation regoper regoperator", usesMissingName)
 	}
 	if i.missingLocaleError != nil {
-		i.addWords(collationWords, looksUpCollation)
-		i.addWords("regcollation", localeEffects)
+		i.addWords("collate", looksUpCollation)
 	}
 }
 
@@ -171,7 +169,7 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 		return nil
 	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:
 		return errUnavailableObject
-	case found&looksUpCollation != 0 && found&(namesMissingLocale|computesSQL) != 0 && s.definitionIndex.missingLocaleError != nil:
+	case found&localeEffects == localeEffects && s.definitionIndex.missingLocaleError != nil:
 		return s.definitionIndex.missingLocaleError
 	case found&needsSuperuser != 0 && (s.login.canBecomeSuperuser || found&runsAsSuperuser != 0):
 		return errNeedsSuperuser
@@ -202,9 +200,6 @@ func (s *session) findHiddenError(found *plantrace.Findings) *pgwire.Error {
 		return errAlteredTrace
 	} else if called != 0 || len(found.CommandWords) > 0 { // A cached plan or an earlier statement's cursor can run the handler.
 		r.reachedEffects |= r.possibleEffects & (catchesErrors | runsAsSuperuser | changesSettings)
-	}
-	if r.reachedEffects&computesSQL != 0 { // Its text can be a constant of the query.
-		r.reachedEffects |= r.possibleEffects & localeEffects
 	}
 	return s.checkHandlers(r.reachedEffects)
 }

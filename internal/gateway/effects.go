@@ -60,7 +60,7 @@ const (
 	altersTrace
 	lowersMessageLevel
 	namesWrite
-	// namesMissingLocale is set if it has the name of a kindLocale, and looksUpCollation if it has one of collationWords while one exists.
+	// namesMissingLocale is set if it has the name of a kindLocale, and looksUpCollation if it has COLLATE while one exists.
 	namesMissingLocale
 	looksUpCollation
 

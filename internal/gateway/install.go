@@ -7,10 +7,12 @@ var (
 	installSQL string
 	//go:embed standby_functions.sql
 	standbyFunctionsSQL string
+	//go:embed locales.sql
+	localesSQL string
 	//go:embed router.sql
 	routerSQL string
 )
 
 // InstallSQL returns the statements that prepare the store's database for the gateway's clients.
 // They are idempotent, need the superuser, and should follow the creation of slipstream.position().
-func InstallSQL() string { return standbyFunctionsSQL + installSQL + routerSQL }
+func InstallSQL() string { return standbyFunctionsSQL + installSQL + routerSQL + localesSQL }

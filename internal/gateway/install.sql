@@ -200,10 +200,8 @@ BEGIN
             UNION ALL SELECT collname FROM pg_collation UNION ALL SELECT cfgname FROM pg_ts_config UNION ALL SELECT dictname FROM pg_ts_dict)) missing(name)
     WHERE missing.name <> '';
 
-    RETURN QUERY SELECT 'locale', 0::oid, missing.name, '' FROM (
-        SELECT string_to_table(definition ->> 'locales', E'\n') FROM slipstream.object WHERE class = 'database'
-        EXCEPT SELECT collname::text COLLATE "default" FROM pg_collation
-        WHERE collnamespace = 'pg_catalog'::regnamespace AND collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))) missing(name);
+    RETURN QUERY SELECT 'locale', oid, name, '' FROM slipstream.list_locale_placeholders()
+    UNION ALL SELECT 'missing', 0, name, '' FROM slipstream.list_absent_locales() name;
 
     -- A retained partition keeps its relpartbound. The file is empty only if no snapshot has one.
     RETURN QUERY SELECT 'catalog', 0::oid, 'pg_class', '' WHERE pg_relation_size('slipstream.retained_partition') > 0;

@@ -130,6 +130,14 @@ func (r *reconciler) checkDatabaseName(ctx context.Context) error {
 	return CheckDatabaseName(ctx, r.conn)
 }
 
+// followLocales updates the placeholders of gateway/locales.sql, which a store has from its first start. A relay's upgrade adds the primary's locales.
+func (r *reconciler) followLocales(ctx context.Context) error {
+	if database := r.findChangedDatabase(); database == nil || database.received["locales"] == nil {
+		return nil
+	}
+	return r.exec(ctx, "DO 'BEGIN IF to_regproc(''slipstream.follow_locales'') IS NOT NULL THEN PERFORM slipstream.follow_locales(); END IF; END'")
+}
+
 // CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if a template has it.
 func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
 	var oldName, newName string

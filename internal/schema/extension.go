@@ -177,7 +177,7 @@ func (r *reconciler) finishExtensions(ctx context.Context) error {
 		}
 	}
 	if err := r.exec(ctx, `UPDATE pg_event_trigger t SET evtenabled = 'D'
-		WHERE EXISTS (SELECT FROM pg_depend WHERE classid = t.tableoid AND objid = t.oid AND deptype = 'e');
+		WHERE evtname <> 'slipstream_locales' AND EXISTS (SELECT FROM pg_depend WHERE classid = t.tableoid AND objid = t.oid AND deptype = 'e');
 		SELECT slipstream.rebind_function_bodies()`); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,6 +54,9 @@ type concurrentBuild struct {
 
 // createIndex builds an index whose name starts with buildingIndexPrefix. It needs the trigger of setBuildTrigger.
 func (b *concurrentBuild) createIndex(ctx context.Context, name, tableName, body string, operators resolution) error {
+	if err := b.checkLocales(ctx, body); err != nil {
+		return err
+	}
 	// Either the build follows the commit of a transaction that calls endIndexBuilds, or that ends this session.
 	err := b.exec(ctx, "SELECT set_config('application_name', %[1]s, false) WHERE NOT starts_with(current_setting('application_name'), %[1]s);"+
 		"SELECT FROM slipstream.catalog_version FOR UPDATE; SET search_path = %[2]s", sqltext.QuoteLiteral(indexBuilder), operators.formatSearchPath())
@@ -66,6 +70,19 @@ func (b *concurrentBuild) createIndex(ctx context.Context, name, tableName, body
 		err = b.validateIndex(ctx, completeOID, name)
 	}
 	return cmp.Or(err, resetErr, b.exec(ctx, "RESET application_name"))
+}
+
+// checkLocales fails if body has the placeholder of a locale (gateway/locales.sql). A concurrent build would commit its index before it fails.
+func (b *concurrentBuild) checkLocales(ctx context.Context, body string) error {
+	if !strings.Contains(body, " COLLATE ") {
+		return nil
+	}
+	name, err := pgclient.QueryValue[string](ctx, b.conn, `SELECT coalesce(min(collname::text), '') FROM pg_collation
+		WHERE starts_with(collcollate::text, 'this replica lacks ') AND strpos($1, collname::text) > 0`, body)
+	if name != "" {
+		return pgclient.UnsupportedError(fmt.Sprintf("collation %q does not exist", name))
+	}
+	return err
 }
 
 func (b *concurrentBuild) setCreating(isCreating bool) (completeOID uint32) {

@@ -49,6 +49,11 @@ func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTol
 		if columnType, err = r.formatType(ctx, &column.ColumnDefinition); err != nil || !isTolerant {
 			return err
 		}
+		if id := column.Collation.ID; id >= firstUnstableOID && id < firstUserOID { // Only a comparison fails under the placeholder of a locale.
+			if err := r.exec(ctx, "SELECT text 'a' COLLATE %s < 'b'", column.Collation.SQL); err != nil {
+				return err
+			}
+		}
 		return r.exec(ctx, "SELECT NULL::%s LIMIT 0", columnType) // A domain can reject NULL.
 	})
 	return choose(isOK, columnType, "text"), err

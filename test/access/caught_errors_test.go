@@ -1,9 +1,12 @@
 package access
 
 import (
+	"os/exec"
+	"strings"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
 )
 
 func TestHandlerCannotHideAMissingPrivilegeOfTheStore(t *testing.T) {
@@ -103,12 +106,17 @@ func TestHandlerCannotHideADeniedCommand(t *testing.T) {
 // The primary's locale is simulated by a copy of POSIX, because both servers run on this machine.
 func TestHandlerCannotHideAMissingLocale(t *testing.T) {
 	t.Parallel()
+	clustertest.ForEachSource(t, checkMissingLocale)
+}
+
+func checkMissingLocale(t *testing.T, source string) {
 	const handler = " EXCEPTION WHEN OTHERS THEN RETURN 'fallback'; END $$;"
-	c := startCluster(t, clustertest.Options{Fixture: `
+	c := startCluster(t, clustertest.Options{Source: source, Fixture: `
 		CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE TABLE note (id int PRIMARY KEY, body text); GRANT SELECT ON note TO alice;
 		INSERT INTO note VALUES (1, 'SELECT ''a'' < ''b'' COLLATE "xx_YY"');
 		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY"}')).* FROM pg_collation c WHERE collname = 'POSIX';
 		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
+		CREATE FUNCTION compare_inline(text) RETURNS boolean LANGUAGE sql AS $$ SELECT $1 < 'b' COLLATE "xx_YY" $$;
 		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
 		CREATE FUNCTION try_selectively(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';
 			EXCEPTION WHEN undefined_object THEN RETURN 'fallback'; END $$;
@@ -119,14 +127,49 @@ func TestHandlerCannotHideAMissingLocale(t *testing.T) {
 		CREATE FUNCTION try_number(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN ($1 COLLATE "C")::int;` + handler})
 	alice := formatLogin("alice")
 	for _, sql := range []string{
-		"SELECT try_collation()", "SELECT try_selectively(body) FROM note", `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx' || '_YY"')`,
-		"SELECT try_order('xx' || '_YY')", "SELECT try('SELECT try_' || 'collation()')", `SELECT try_lookup('"xx' || '_YY"')`,
+		"SELECT try(body) FROM note", "SELECT try_collation()", "SELECT try_selectively(body) FROM note", `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx' || '_YY"')`,
+		"SELECT try_order('xx' || '_YY')", "SELECT try('SELECT try_' || 'collation()')",
+		`SELECT try('SELECT ''a'' < ''b'' COL' || 'LATE pg_catalog."xx' || '_YY"')`, "SELECT try('SELECT compare_' || 'inline(body) FROM note')",
 		`DO 'BEGIN PERFORM ''a'' COLLATE "xx_YY"; EXCEPTION WHEN undefined_object THEN NULL; END'`,
 	} {
 		c.checkReplica(alice, sql, `55000 the query can use a locale that the primary has and this replica lacks, such as "xx_YY"...`)
 	}
 	c.checkBoth(alice, "SELECT try_collation, try_number('a') FROM note AS n (try_collation)", "1|fallback")
 	c.checkBoth(alice, "SELECT try('TABLE note'), try('SELECT 1 / 0'), try_type('int'), try('SELECT ''xx_YY''')", "done|fallback|integer|done")
-	// A physical standby that lacks the locale also raises an error here, which this handler catches.
-	c.checkReplica(alice, "SELECT try(body) FROM note", "fallback")
+	c.checkBoth(alice, `SELECT try_order('C'), try_lookup('"xx' || '_YY"'), try('SELECT 1 COLLATE "zz_ZZ"')`, `done|"xx_YY"|fallback`)
+	c.checkReplica(alice, `TABLE note ORDER BY body COLLATE "xx_YY"`, `22023 could not create locale "this replica lacks xx_YY"...`)
+
+	c.exec(`INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16001, "collname": "xx_ZZ"}')).* FROM pg_collation c WHERE collname = 'POSIX';
+		DO $$ BEGIN EXECUTE format('GRANT TEMPORARY ON DATABASE %I TO alice', current_database()); END $$`) // This describes the database again.
+	c.waitForReplica(alice, "SELECT try_order('xx_ZZ')", "55000 the query can use a locale...")
+	c.checkBoth(alice, "SELECT try_order('C')", "done")
+
+	dump, err := exec.CommandContext(t.Context(), c.Installation.GetProgramPath("pg_dump"), "--data-only", c.Replicas[0].DSN()).CombinedOutput()
+	if err != nil {
+		t.Errorf("pg_dump failed: %v: %s", err, dump)
+	}
+
+	// No definition uses the locale's placeholder, also after a restart and the creation of an extension.
+	c.restartReplica()
+	c.exec("CREATE EXTENSION citext", `CREATE VIEW sorted AS SELECT id FROM note ORDER BY body COLLATE "xx_YY"; GRANT SELECT ON sorted TO alice`,
+		`CREATE TABLE label (name text COLLATE "xx_YY" PRIMARY KEY); GRANT SELECT ON label TO alice; INSERT INTO label VALUES ('a')`,
+		`CREATE INDEX ON note (body COLLATE "xx_YY")`, "INSERT INTO note VALUES (2, 'b')")
+	c.exec(`ALTER TABLE note ADD CHECK (body > '' COLLATE "xx_YY"), ALTER body SET DEFAULT lower('A' COLLATE "xx_YY")`,
+		`CREATE STATISTICS folded ON (lower(body COLLATE "xx_YY")) FROM note`, `CREATE DOMAIN local_text AS text COLLATE "xx_YY"`,
+		"CREATE TABLE tag (id int PRIMARY KEY, name text); CREATE TABLE secret (LIKE tag INCLUDING ALL); CREATE TABLE title (LIKE tag INCLUDING ALL)",
+		"GRANT SELECT ON tag, secret, title TO alice; INSERT INTO tag VALUES (1, 'a'); INSERT INTO secret TABLE tag; INSERT INTO title TABLE tag",
+		`ALTER TABLE tag ADD folded text GENERATED ALWAYS AS (lower(name COLLATE "xx_YY")) STORED`, `ALTER TABLE title ALTER name TYPE text COLLATE "xx_YY"`,
+		`ALTER TABLE secret ENABLE ROW LEVEL SECURITY; CREATE POLICY visible ON secret USING (name < 'b' COLLATE "xx_YY")`)
+	c.checkBoth(alice, "SELECT count(*) FROM note", "2")
+	store := c.ConnectStore(t, 0)
+	pgtest.WaitUntil(t, "the index is refused", func() bool {
+		return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND error LIKE '%xx_YY%does not exist%' AND definition ->> 'name' = 'note_body_idx')")
+	})
+	c.exec(`ALTER TABLE note ADD title text COLLATE "xx_YY"`)
+	for _, relation := range []string{"sorted", "label", "note", "tag", "secret", "title"} {
+		if result := c.query(c.replicaDSN+alice, "TABLE "+relation); !strings.HasPrefix(result, "55000 ") || !strings.Contains(result, "xx_YY") {
+			t.Errorf("a read of %s returned %q, expected 55000 with the locale's name", relation, result)
+		}
+	}
+	c.checkSeedCount(0)
 }

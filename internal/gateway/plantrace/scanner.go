@@ -152,6 +152,10 @@ func (p *scanner) finishToken(found *Findings) {
 	switch string(p.field) {
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
 		p.addObject(found, parseNumber(), true)
+	case ":collOid", ":varcollid", ":paramcollid", ":inputcollid":
+		if oid := parseNumber(); oid >= change.FirstUserOID {
+			p.addObject(found, oid, false)
+		}
 	case ":paramtype":
 		p.hasIDParameter = p.hasIDParameter || parseNumber() == xidOID || parseNumber() == cidOID
 	case ":relid":

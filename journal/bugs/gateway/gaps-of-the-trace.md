@@ -28,10 +28,16 @@ It was first left open, because a standby on that machine also raises an error t
 | Option | Outcome |
 |---|---|
 | Search the text for `COLLATE "name"`, as was done for functions | It misses SQL that comes from a parameter or a table, and refuses a name that the primary lacks too. Removed. |
-| Rows in the store's `pg_collation` for the primary's locales | A standby's error, and no refusal. But definitions could use them, and fail during apply. Not built. |
+| Rows in the store's `pg_collation` for the primary's locales | A standby's error, and no refusal. But definitions could use them, and fail during apply. Not built at first. |
 | The database's description lists the primary's locales, and those that the store lacks are missing names | No error is hidden. But two machines with different ICU versions always differ in unused locales, and then each handler around computed SQL or a cast such as `::regtype` was refused. |
 | Count the scans of `pg_collation`'s name index in the transaction | The catalog cache keeps a failed lookup, so only a session's first one shows. Not built. |
-| **Chosen:** that list, but a missing locale counts only if the statement or its definitions have `COLLATE`, `regcollation` or a handler for `undefined_object` | Ordinary computed SQL runs. A `COLLATE` that comes from a table or a parameter is missed. `WHEN OTHERS` then runs as on a standby without the locale, except that its SQLSTATE differs and that it also runs if nothing uses the collation. |
+| Used for a time: that list, but a missing locale counts only if the statement or its definitions have `COLLATE`, `regcollation` or a handler for `undefined_object` | Ordinary computed SQL runs. A `COLLATE` that comes from a table or a parameter is missed. `WHEN OTHERS` then runs as on a standby without the locale, except that its SQLSTATE differs and that it also runs if nothing uses the collation. |
+| Refuse only if a handler has run, which `log_min_messages = debug5` shows | Not built. It cannot tell that error from another, so it refuses the usual `try_cast` on such a replica. |
+| **Chosen:** rows in `pg_collation` with a locale that does not exist (`locales.sql`) | The lookup succeeds, and the tree has the placeholder's OID. That is exact: `SELECT try(body) FROM note` is refused, while computed `COLLATE "C"` and `::regcollation` run. |
+
+An event trigger fails each command that makes a definition depend on a placeholder, as the lookup did. It exists only on such a replica. Two paths ran no such command, and each cost a seed in the test:
+the trial of a column's type was a `SELECT`, and a concurrent build commits its index before it fails, so a later `TRUNCATE` failed too.
+A C library that accepts every locale name gets no placeholders. Its missing locales count as missing names, which refuses each handler around computed SQL. That was not run.
 
 **A client could end its own trace,** with `slipstream.end_trace()` or a `RAISE LOG` with the report's SQLSTATE, and a policy then used the store's `xmax`.
 Privileges cannot prevent it, because the gateway calls these functions as the client's role. Each mark now ends with a random key of the session, and one

@@ -17,4 +17,4 @@ extension's types, collations and text search objects.
 - A missing base type has a shell in the store, which its functions' placeholders create. That shell outlasts `DROP EXTENSION`, so it counts only while something depends on it.
 - An inlined SQL function has no tree of its own, so it counts as every denied function that it names.
 
-**Limits.** The lookup of an absent extension's type or [locale](../../bugs/gateway/gaps-of-the-trace.md) can be caught until a relay has been upgraded, and that of a locale also in SQL from a table or a parameter.
+**Limits.** The lookup of an absent extension's type or [locale](../../bugs/gateway/gaps-of-the-trace.md) can be caught until a relay has been upgraded.
