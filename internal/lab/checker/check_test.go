@@ -106,6 +106,15 @@ func (h *History) restoreReplica() {
 	}
 }
 
+// seedReplica makes the replica seed, and refuse reads, from second first to second last.
+func (h *History) seedReplica(first, last int) {
+	h.freezeReplica(first-1, last)
+	for second := first; second <= last; second++ {
+		h.failRead(second, "57P03")
+		h.replicaSampleAt(second).Seeding, h.replicaSampleAt(second).Healthy = true, false
+	}
+}
+
 // failRead makes the read in second fail, and returns it.
 func (h *History) failRead(second int, sqlState string) *Read {
 	read := h.readAt(second)
@@ -415,6 +424,22 @@ func TestCheck(t *testing.T) {
 		}},
 		{"unique violation of a contended write", accepted, func(_ *testing.T, h *History) {
 			h.Transactions = append(h.Transactions, Transaction{ID: 999, Outcome: Aborted, MayConflict: true, Failure: &Failure{SQLState: "23505"}})
+		}},
+		{"seed for damage that is found after the recovery", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.seedReplica(50, 70)
+		}},
+		{"overdue seed for damage that is found after the recovery", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.seedReplica(50, 120)
+		}},
+		{"seed for damage that is found as the load ends", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.seedReplica(lastSecond-3, lastSecond)
+		}},
+		{"endless seed for damage that is found after the recovery", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.seedReplica(50, lastSecond)
 		}},
 		{"synchronous standby", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].SynchronousStandbys = 1 }},
 		{"slot holds an xmin", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].Slots[0].HoldsXmin = true }},

@@ -55,7 +55,8 @@ func overlapsEpisode(episodes map[string][]episode, nodes []string, start, end T
 // A replica has recovered when a read of all tables succeeds that includes a write begun after the fault
 // healed and lags by less than LagBound. A relay has recovered when it reports such a position as durable.
 // Under the freight workload a replica must also have counted the bookings at such a position, which reads every table that changes.
-// With jobs it must have read their tables too. Only the faults that satisfy keep count.
+// With jobs it must have read their tables too. Damage that it finds only after its recovery begins a further episode.
+// Only the faults that satisfy keep count.
 func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node string) bool) map[string][]episode {
 	episodes := map[string][]episode{}
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
@@ -76,11 +77,15 @@ func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node
 			}
 		}
 		var list []episode
-		for _, fault := range history.listFaultsAffecting(node) {
-			if !keep(fault, node) {
+		discoveries := history.listDamageDiscoveries(node)
+		faults := slices.Concat(history.listFaultsAffecting(node), discoveries)
+		slices.SortStableFunc(faults, func(a, b Fault) int { return int(a.Start - b.Start) })
+		for _, fault := range faults {
+			hasRecovered := len(list) == 0 || list[len(list)-1].recovered < fault.Start
+			if !keep(fault, node) || !hasRecovered && slices.Contains(discoveries, fault) {
 				continue
 			}
-			if len(list) == 0 || list[len(list)-1].recovered < fault.Start {
+			if hasRecovered {
 				list = append(list, episode{start: fault.Start})
 			}
 			current := &list[len(list)-1]
@@ -98,10 +103,25 @@ func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node
 			if isReplica && history.Run.JobRowCount > 0 {
 				current.recovered = max(current.recovered, findRecovery(jobProofs, oracle, current.healed))
 			}
+			if current.recovered == never && slices.Contains(discoveries, fault) {
+				list = list[:len(list)-1] // The load does not wait for this recovery, so StallBound judges it.
+			}
 		}
 		episodes[node] = list
 	}
 	return episodes
+}
+
+// listDamageDiscoveries returns each fault of a replica's disk again, at the start of the next seed.
+func (h *History) listDamageDiscoveries(node string) (discoveries []Fault) {
+	seeds := listSeeds(h.listSamples(node))
+	for _, fault := range h.Faults {
+		if index := slices.IndexFunc(seeds, func(seed Sample) bool { return seed.End > fault.End }); index >= 0 && fault.Node == node && fault.LosesData {
+			fault.Start, fault.End = seeds[index].Start, seeds[index].End
+			discoveries = append(discoveries, fault)
+		}
+	}
+	return discoveries
 }
 
 func keepEveryFault(Fault, string) bool { return true }

@@ -24,4 +24,7 @@ A failed run prints the nodes' log lines around its first violation.
 **A leak that reading found.** A relay loads the catalogs for the WAL decoder in a transaction of many round trips, which had no idle timeout.
 A relay that was paused in it held back vacuum until it resumed. The primary now ends it after 30 s. A timeout of 10 s was rejected without a measurement: the relay indexes all catalog rows within that transaction.
 
-**Test.** The cases on snapshots in `TestCheck`, `TestSnapshotAgeExcludesJumpOfWallClock` and `TestServerEndsAbandonedLoad`.
+**A second narrow rule.** A seed excused a stall only until the replica had recovered from its fault. Damage to a file that is rarely read can be found later: one run kept such damage to its end.
+The seed that follows now begins a further episode, with the 60 s bound. No run had failed for this, and the reports of about 190 recorded histories did not change.
+
+**Test.** The cases on snapshots and damage in `TestCheck`, `TestSnapshotAgeExcludesJumpOfWallClock` and `TestServerEndsAbandonedLoad`.
