@@ -32,6 +32,10 @@ const incompleteTableWord = "slipstream_incomplete_table"
 // transactionColumnWord is the word that describeDefinitionsSQL gives a stored query tree with xmin, xmax, cmin or cmax.
 const transactionColumnWord = "slipstream_transaction_column"
 
+// sessionValueWord is the word that describeDefinitionsSQL gives a stored query tree that may read the role,
+// call current_setting or pg_has_role, or read pg_settings or pg_stat_activity.
+const sessionValueWord = "slipstream_session_value"
+
 // relationCatalogWord has no effect in a function of schema slipstream, none of which returns a partition's bound to a query.
 var relationCatalogWord = getNameWord("pg_class")
 
@@ -79,6 +83,9 @@ const describeDefinitionsSQL = `
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1259|1260|2613|2995|',
 			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
 		CASE WHEN strpos(tree, ' :relkind S ') > 0 THEN '` + distinctSequenceWord + `' END,
+		CASE WHEN strpos(tree, '{SQLVALUEFUNCTION ') > 0
+			OR excerpt ~ concat(':funcid (2077|3294|2709|2710) |:relid (', 'pg_settings'::regclass::oid, '|', 'pg_stat_activity'::regclass::oid, ') ')
+			THEN '` + sessionValueWord + `' END,
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
 		(SELECT string_agg((SELECT 'information_schema.' || relname FROM pg_class WHERE oid = m[1]::oid AND relnamespace = to_regnamespace('information_schema')), ' ')
 		 FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m),
@@ -139,6 +146,8 @@ type definitionBody struct {
 	hasUntracedCalls, isDomainCheck bool
 	// isOwn is set for a function of schema slipstream.
 	isOwn bool
+	// isImmutable is set for a user's IMMUTABLE function.
+	isImmutable bool
 	// hasClauses is set for a function with a SET clause.
 	hasClauses bool
 	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
@@ -292,6 +301,7 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 			body.effects = sourceEffects.getEffects(body.words) & changesSettings
 			body.words = slices.DeleteFunc(body.words, func(word statement.TokenHash) bool { return word == relationCatalogWord })
 		} else {
+			body.isImmutable = !isMutable && missing[oid].Name != "" // An operator or a cast has no name.
 			body.inspectSource(string(source), clauses)
 			for _, call := range privilegeCalls {
 				body.addPrivilegeTokens(deparsePrivilegeCall(string(call)))
@@ -326,13 +336,16 @@ func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable [
 				found |= needsSuperuser
 			}
 			if body.isOwn {
-				found &^= handlerEffects | namesRequirement
+				found &^= handlerEffects | namesRequirement | readsSessionValue
 			}
 			found |= byOwner[version.OwnerOID] | body.effects
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
 			}
 			word := getNameWord(version.Name)
+			if body.isImmutable && found&readsSessionValue != 0 {
+				found |= plansSessionValue
+			}
 			isChanged = isChanged || found != byOwner[version.OwnerOID] || word != implicitWord && found&^index.byWord[word] != 0
 			if byOwner[version.OwnerOID] = found; word == implicitWord {
 				global |= found

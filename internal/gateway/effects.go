@@ -64,6 +64,11 @@ const (
 	namesMissingLocale
 	looksUpCollation
 
+	// readsSessionValue is set if it may read a setting, the role or the client's address.
+	// plansSessionValue is set if an immutable function may do so, whose result can stay in a cached plan.
+	readsSessionValue
+	plansSessionValue
+
 	// handlerEffects matter only through checkHandlers and the trace.
 	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | namesSuperuserParameter |
 		runsAsSuperuser | altersTrace | lowersMessageLevel | namesWrite | localeEffects
@@ -102,6 +107,8 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 	// A rollback undoes their effects as little as it does PREPARE.
 	preparesStatement | runsCommandDirectly | changesSettings: `dblink dblink_exec dblink_connect dblink_connect_u dblink_disconnect
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
+	readsSessionValue: `current_setting show pg_settings current_user current_role session_user user pg_has_role
+		pg_stat_activity pg_stat_get_activity ` + sessionValueWord,
 	namesWrite: `insert update delete merge truncate copy create alter drop grant revoke refresh analyze notify share nextval setval
 		currval lastval txid_current pg_current_xact_id analyse comment label reindex cluster reassign import listen pg_notify
 		pg_logical_emit_message lo_create lo_creat lo_from_bytea lo_import lo_open lo_put lo_unlink`,
@@ -240,6 +247,7 @@ func (s *session) prepareForEffects(found statementEffects) {
 		s.queueSequenceValues()
 	}
 	s.notePlannedEffects(found)
+	s.router.hasPlannedSessionValue = s.router.hasPlannedSessionValue || found&plansSessionValue != 0
 	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}

@@ -20,6 +20,8 @@ type routedClient struct {
 	admittedAddresses map[netip.Addr]bool
 	// hasPlannedAddress and hasPlannedPort are set while a cached plan may have that value of the present client.
 	hasPlannedAddress, hasPlannedPort bool
+	// hasPlannedSessionValue is set from a statement with plansSessionValue to the next Attach.
+	hasPlannedSessionValue bool
 }
 
 func (c *routedClient) noteClientReads(found *plantrace.Findings) {
@@ -49,7 +51,8 @@ func (s *session) admitAddress(address netip.Addr) (isAdmitted bool) {
 
 func (s *session) hasPlansOfOtherClient(client netip.AddrPort) bool {
 	present := s.login.peer.GetAddrPort()
-	return s.router.hasPlannedAddress && present.Addr() != client.Addr() || s.router.hasPlannedPort && present.Port() != client.Port()
+	return s.router.hasPlannedSessionValue ||
+		s.router.hasPlannedAddress && present.Addr() != client.Addr() || s.router.hasPlannedPort && present.Port() != client.Port()
 }
 
 // replaceClient requires that the backend runs no statement, and that hasPlansOfOtherClient is false.

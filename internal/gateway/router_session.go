@@ -89,7 +89,7 @@ func (s *session) attachSession(attach routerlink.Attach) {
 			s.abort(pgwire.NewError(pgerrcode.ConnectionFailure, "could not discard the plans of the connection's previous session"))
 			return
 		}
-		s.router.hasLocalFormats, s.router.hasPlannedAddress, s.router.hasPlannedPort = false, false, false
+		s.router.hasLocalFormats, s.router.hasPlannedAddress, s.router.hasPlannedPort, s.router.hasPlannedSessionValue = false, false, false, false
 	}
 	s.replaceClient(attach.Client)
 	s.statements.remove("")

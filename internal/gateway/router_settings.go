@@ -23,8 +23,10 @@ type settingChanges struct {
 	hasChangedSettings bool
 	// hasLocalSettings is set from an assignment of a built-in parameter to the end of its transaction.
 	hasLocalSettings bool
-	// hasLocalFormats is set from a local assignment of one of formatSettingNames to the next Attach.
+	// hasLocalFormats is set from a local or reverted assignment of one of formatSettingNames to the next Attach.
 	hasLocalFormats bool
+	// hasAssignedFormats is set from any other assignment of one of them to the next export.
+	hasAssignedFormats bool
 	// analysisSettings is that part of the last export.
 	analysisSettings routerlink.Settings
 	// hasUnreportedCommit is set if such a change has been committed.
@@ -48,7 +50,9 @@ func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
 		if assignment.Name.IsKnown {
 			name := statement.LowerASCII(assignment.Name.Value)
 			c.hasLocalSettings = c.hasLocalSettings || !strings.Contains(name, ".")
-			c.hasLocalFormats = c.hasLocalFormats || assignment.IsLocal && slices.Contains(formatSettingNames, name)
+			if slices.Contains(formatSettingNames, name) {
+				c.hasLocalFormats, c.hasAssignedFormats = c.hasLocalFormats || assignment.IsLocal, c.hasAssignedFormats || !assignment.IsLocal
+			}
 			c.noteName(name)
 		}
 	}
@@ -158,7 +162,9 @@ func (s *session) exportSettings(report *routerlink.Report) {
 		}
 	}
 	report.HasSettings, report.Settings = true, routerlink.EncodeSettings(settings)
-	report.MaxStaleness, c.analysisSettings = routerlink.UnstatedStaleness, report.Settings.SelectAnalysisSettings()
+	analysisSettings := report.Settings.SelectAnalysisSettings()
+	c.hasLocalFormats, c.hasAssignedFormats = c.hasLocalFormats || c.hasAssignedFormats && analysisSettings == c.analysisSettings, false
+	report.MaxStaleness, c.analysisSettings = routerlink.UnstatedStaleness, analysisSettings
 	if s.settings.values[0] != unstatedStaleness {
 		report.MaxStaleness = s.settings.requirement.MaxStaleness
 	}

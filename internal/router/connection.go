@@ -43,6 +43,8 @@ type connection struct {
 	owner *session
 	// privateState, unless it is nil, belongs to the only session that may use the connection.
 	privateState *sessionState
+	// hasChangedFormats is set if a report since the last restoreState has satisfied haveOtherFormats.
+	hasChangedFormats bool
 	// hasUnnamedStatement is set if the gateway has the owner's unnamed statement.
 	hasUnnamedStatement bool
 	// outageStaleness is the value of the latest routerlink.TypeOutage.

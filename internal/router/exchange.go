@@ -129,6 +129,7 @@ func (e *exchange) readMessage() ([]byte, error) {
 			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
 				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
 			}
+			c.hasChangedFormats = c.hasChangedFormats || e.report.HasSettings && haveOtherFormats(c.state.settings.Value(), e.report.Settings)
 			if c.state.apply(&e.report); e.report.IsPrivate {
 				c.privateState = &e.session.state
 			}

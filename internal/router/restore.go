@@ -43,8 +43,18 @@ func (s *session) restoreState() error {
 		defer func() { prefix = nil }()
 		return s.runHiddenRequest(append(prefix, messages...), len(prefix) > 0)
 	}
+	// PL/pgSQL keeps the constants that it has parsed under the previous session's formats.
+	hasOtherConstants := c.hasChangedFormats || haveOtherFormats(c.state.settings.Value(), s.state.settings.Value())
+	if hasOtherConstants {
+		if refusal, err := run(pgwire.AppendMessage(nil, 'Q', "DISCARD PLANS", pgwire.Terminator)); err != nil {
+			return err
+		} else if refusal != nil {
+			return &fault{kind: routing.FaultLost, cause: refusal}
+		}
+	}
+	defer func() { c.hasChangedFormats = false }() // The assignments below precede every call of a function.
 	// An invalidation can have made the store analyze any statement again, under the previous session's settings.
-	if present, target := c.state.settings, s.state.settings; present != target &&
+	if present, target := c.state.settings, s.state.settings; hasOtherConstants || present != target &&
 		present.Value().SelectAnalysisSettings() != target.Value().SelectAnalysisSettings() {
 		for _, name := range slices.Collect(maps.Keys(c.state.statements)) {
 			c.state.setStatement(name, outdatedDefinition)

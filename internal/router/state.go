@@ -76,6 +76,17 @@ func (s *sessionState) canReplace(other *sessionState) bool {
 	})
 }
 
+// haveOtherFormats reports whether a constant can have different values under a and b.
+// PostgreSQL itself analyzes a statement again for another role or search path.
+func haveOtherFormats(a, b routerlink.Settings) bool {
+	selectFormats := func(settings routerlink.Settings) []routerlink.Setting {
+		return slices.DeleteFunc(settings.Decode(), func(setting routerlink.Setting) bool {
+			return !setting.AffectsAnalysis() || slices.Contains([]string{"role", "session_authorization", "search_path"}, setting.Name)
+		})
+	}
+	return a != b && !slices.Equal(selectFormats(a), selectFormats(b))
+}
+
 func findSetting(settings []routerlink.Setting, name string) *routerlink.Setting {
 	index, isFound := slices.BinarySearchFunc(settings, name,
 		func(s routerlink.Setting, name string) int { return strings.Compare(s.Name, name) })

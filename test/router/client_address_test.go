@@ -25,7 +25,18 @@ const addressFixture = `
 	GRANT SELECT ON host_secret, own_address TO PUBLIC;
 	CREATE FUNCTION get_constant_address() RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN host(inet_client_addr()); END';
 	CREATE FUNCTION get_address_after_error() RETURNS text LANGUAGE plpgsql STABLE
-		AS 'BEGIN RETURN length(host(inet_client_addr())) / 0; EXCEPTION WHEN division_by_zero THEN RETURN (TABLE own_address); END';`
+		AS 'BEGIN RETURN length(host(inet_client_addr())) / 0; EXCEPTION WHEN division_by_zero THEN RETURN (TABLE own_address); END';
+	CREATE FUNCTION get_activity_address() RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT host(client_addr) FROM pg_stat_activity WHERE pid = pg_backend_pid()';
+	CREATE FUNCTION get_bound_address() RETURNS text IMMUTABLE RETURN (SELECT host(client_addr) FROM pg_stat_activity WHERE pid = pg_backend_pid());
+	CREATE FUNCTION get_tenant() RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN current_setting('app.tenant'); END$$;
+	CREATE FUNCTION get_bound_tenant() RETURNS text IMMUTABLE RETURN current_setting('app.tenant');
+	CREATE FUNCTION get_bound_role() RETURNS text IMMUTABLE RETURN current_user;
+	CREATE FUNCTION get_role() RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN get_bound_role(); END';
+	CREATE TABLE tenant_secret AS SELECT n::text AS tenant, 'secret' || n AS secret FROM generate_series(1, 2) n;
+	ALTER TABLE tenant_secret ENABLE ROW LEVEL SECURITY;
+	CREATE POLICY own_tenant ON tenant_secret USING (tenant = get_tenant());
+	GRANT SELECT ON tenant_secret TO PUBLIC;
+	CREATE FUNCTION get_midnight() RETURNS int LANGUAGE plpgsql STABLE AS $$BEGIN RETURN extract(epoch FROM '1970-01-02'::timestamptz); END$$;`
 
 func TestClientAddresses(t *testing.T) {
 	t.Parallel()
@@ -36,7 +47,8 @@ func TestClientAddresses(t *testing.T) {
 		}
 	}}, "--pool-size", "1")
 	f.loadHostRules(t, "")
-	f.runInOrder(t, namedTest{"shared connection", testAddressFollowsClient}, namedTest{"other host rules", testHostRulesOfSharedConnection},
+	f.runInOrder(t, namedTest{"shared connection", testAddressFollowsClient}, namedTest{"immutable functions", testPlanHasNoSettingOfOtherClient},
+		namedTest{"constants of functions", testFunctionHasNoConstantOfOtherClient}, namedTest{"other host rules", testHostRulesOfSharedConnection},
 		namedTest{"changed host rules", testChangedHostRules})
 }
 
@@ -80,6 +92,8 @@ func testAddressFollowsClient(t *testing.T, f *fleet) {
 		{"SELECT secret FROM host_secret", "secretHOST"},
 		{"TABLE own_address", "127.0.0.HOST"},
 		{"SELECT get_constant_address()", "127.0.0.HOST"},
+		{"SELECT get_activity_address()", "127.0.0.HOST"},
+		{"SELECT get_bound_address()", "127.0.0.HOST"},
 		{"SELECT get_address_after_error()", "127.0.0.HOST"},
 		{"SELECT host(client_addr), client_port FROM pg_stat_activity WHERE pid = pg_backend_pid()", "127.0.0.HOST PORT"},
 	} {
@@ -99,6 +113,38 @@ func testAddressFollowsClient(t *testing.T, f *fleet) {
 	clients[1].expect("SELECT secret FROM host_secret", "secret4 I")
 	// Dynamic SQL makes the connection private, so it comes last.
 	clients[0].expect("SELECT query_to_xml('TABLE host_secret', false, true, '')::text ~ 'secret3'", "t I")
+}
+
+// The planner replaces the call of an immutable function with its result.
+func testPlanHasNoSettingOfOtherClient(t *testing.T, f *fleet) {
+	first, second := f.connect(t), f.connect(t)
+	first.expect("SET app.tenant = 1", "I")
+	second.expect("SET app.tenant = 2", "I")
+	for index, sql := range []string{"SELECT secret FROM tenant_secret", "SELECT 'secret' || get_bound_tenant()"} {
+		name := fmt.Sprint("statement", index)
+		first.prepare(name, sql)
+		second.prepare(name, sql)
+		first.expectExecution(name, "secret1 I")
+		second.expectExecution(name, "secret2 I")
+	}
+	first.expect("SET ROLE auditor", "I")
+	first.expect("SELECT get_role()", "auditor I")
+	second.expect("SELECT get_role()", "app I")
+}
+
+// PL/pgSQL parses a constant at its first use in a backend.
+func testFunctionHasNoConstantOfOtherClient(t *testing.T, f *fleet) {
+	const sql = "SELECT get_midnight()"
+	east, west := f.connect(t), f.connect(t)
+	east.query("SET TIME ZONE 9")
+	west.query("SET TIME ZONE -1")
+	east.expect(sql, "54000 I")
+	west.expect(sql, "90000 I")
+	east.expect(sql, "54000 I")
+	east.query("SET TIME ZONE -1")
+	west.expect(sql, "90000 I")
+	east.query("BEGIN; SET TIME ZONE 9; DISCARD PLANS; " + sql + "; ROLLBACK")
+	west.expect(sql, "90000 I")
 }
 
 // Replica 1 has other rules than the one that has authenticated the clients. A connection of another address must not bypass them.

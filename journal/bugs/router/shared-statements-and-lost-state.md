@@ -16,6 +16,24 @@ one had parsed. The same omission changed a statement after a move (`standard_co
 The store also analyzes a statement again after an invalidation, so a connection keeps none when its next client has other such settings.
 The router does not see `SET LOCAL`, so after a local time zone or format the gateway discards its plans at the next hand-over.
 
+## A cached plan kept another client's values
+
+A later test compared 29 queries from several addresses on one pooled connection with their answers on a replica's own port. Two kinds failed.
+
+**An `IMMUTABLE` function that reads the session.** A policy `tenant = get_tenant()`, whose function calls `current_setting`, showed the first client's rows to each later one with an equal
+prepared statement. The declaration is untrue, but harmless on a standby while a session keeps its value. `current_user` and `pg_stat_activity` leaked likewise.
+
+| Option | Verdict |
+|---|---|
+| Discard the plans whenever two clients' settings differ | Every application with a setting for its tenant would plan each read again. |
+| A report of the store, as for `inet_client_addr()` | `current_setting` is inlined, and `current_user` is no function. |
+| **An effect of the immutable functions whose definitions can reach such a read** | Chosen. Only a statement that can call one makes the next hand-over discard the plans. |
+
+**A constant in PL/pgSQL.** `'1970-01-02'::timestamptz` in any function kept the time zone of the backend's first caller. The router now discards the plans, and prepares the statements again,
+if the next client has other formats or the previous one has changed them. The gateway treats an assignment that a request has reverted like a local one.
+
+Tests: `TestClientAddresses`. Not covered: a function in C that reads a setting, and a format that a function assigns only while it calls another one.
+
 ## Computed SET and PREPARE were lost at a move
 
 Pinning each session that runs dynamic SQL would exhaust the pool for ordinary applications. But such SQL is always traced, and the record of a utility
