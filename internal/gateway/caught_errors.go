@@ -194,7 +194,7 @@ func (s *session) findHiddenError(found *plantrace.Findings) *pgwire.Error {
 		}
 	}
 	for word := range found.CommandWords {
-		r.reachedEffects |= index.byWord[word] & (namesSuperuserParameter | altersTrace)
+		r.reachedEffects |= index.byWord[word] & (namesSuperuserParameter | altersTrace | localeEffects) // No tree has the arguments of EXECUTE.
 	}
 	if r.reachedEffects |= called; r.reachedEffects&altersTrace != 0 && (r.reachedEffects|r.possibleEffects)&changesSettings != 0 {
 		return errAlteredTrace

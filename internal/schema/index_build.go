@@ -78,7 +78,8 @@ func (b *concurrentBuild) checkLocales(ctx context.Context, body string) error {
 		return nil
 	}
 	name, err := pgclient.QueryValue[string](ctx, b.conn, `SELECT coalesce(min(collname::text), '') FROM pg_collation
-		WHERE starts_with(collcollate::text, 'this replica lacks ') AND strpos($1, collname::text) > 0`, body)
+		WHERE starts_with(collcollate::text, 'this replica lacks ')
+			AND collname::text IN (SELECT btrim(parts[1], '"') FROM regexp_matches($1, ' COLLATE (?:"?pg_catalog"?[.])?("[^"]*"|[[:alnum:]_]+)', 'g') parts)`, body)
 	if name != "" {
 		return pgclient.UnsupportedError(fmt.Sprintf("collation %q does not exist", name))
 	}

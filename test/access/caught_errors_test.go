@@ -116,6 +116,9 @@ func checkMissingLocale(t *testing.T, source string) {
 		INSERT INTO note VALUES (1, 'SELECT ''a'' < ''b'' COLLATE "xx_YY"');
 		INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16000, "collname": "xx_YY"}')).* FROM pg_collation c WHERE collname = 'POSIX';
 		CREATE FUNCTION try(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';` + handler + `
+		CREATE TABLE report (id int PRIMARY KEY, body text); GRANT SELECT ON report TO alice;
+		INSERT INTO report VALUES (1, $$SELECT DISTINCT r FROM json_to_recordset('[{"a":"x"},{"a":"y"}]') r(a text COLLATE "xx_YY")$$),
+			(2, $$EXECUTE echo('a' < 'b' COLLATE "xx_YY")$$), (3, $$EXECUTE echo('a' < 'b' COLLATE "C")$$);
 		CREATE FUNCTION compare_inline(text) RETURNS boolean LANGUAGE sql AS $$ SELECT $1 < 'b' COLLATE "xx_YY" $$;
 		CREATE FUNCTION try_collation() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a' COLLATE "xx_YY";` + handler + `
 		CREATE FUNCTION try_selectively(sql text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 'done';
@@ -130,6 +133,7 @@ func checkMissingLocale(t *testing.T, source string) {
 		"SELECT try(body) FROM note", "SELECT try_collation()", "SELECT try_selectively(body) FROM note", `SELECT try('SELECT ''a'' < ''b'' COLLATE "xx' || '_YY"')`,
 		"SELECT try_order('xx' || '_YY')", "SELECT try('SELECT try_' || 'collation()')",
 		`SELECT try('SELECT ''a'' < ''b'' COL' || 'LATE pg_catalog."xx' || '_YY"')`, "SELECT try('SELECT compare_' || 'inline(body) FROM note')",
+		"SELECT try(body) FROM report WHERE id = 1", "PREPARE echo(boolean) AS SELECT $1; SELECT try(body) FROM report WHERE id = 2",
 		`DO 'BEGIN PERFORM ''a'' COLLATE "xx_YY"; EXCEPTION WHEN undefined_object THEN NULL; END'`,
 	} {
 		c.checkReplica(alice, sql, `55000 the query can use a locale that the primary has and this replica lacks, such as "xx_YY"...`)
@@ -137,6 +141,7 @@ func checkMissingLocale(t *testing.T, source string) {
 	c.checkBoth(alice, "SELECT try_collation, try_number('a') FROM note AS n (try_collation)", "1|fallback")
 	c.checkBoth(alice, "SELECT try('TABLE note'), try('SELECT 1 / 0'), try_type('int'), try('SELECT ''xx_YY''')", "done|fallback|integer|done")
 	c.checkBoth(alice, `SELECT try_order('C'), try_lookup('"xx' || '_YY"'), try('SELECT 1 COLLATE "zz_ZZ"')`, `done|"xx_YY"|fallback`)
+	c.checkBoth(alice, "PREPARE echo(boolean) AS SELECT $1; SELECT try(body) FROM report WHERE id = 3", "done")
 	c.checkReplica(alice, `TABLE note ORDER BY body COLLATE "xx_YY"`, `22023 could not create locale "this replica lacks xx_YY"...`)
 
 	c.exec(`INSERT INTO pg_collation SELECT (jsonb_populate_record(c, '{"oid": 16001, "collname": "xx_ZZ"}')).* FROM pg_collation c WHERE collname = 'POSIX';
@@ -165,6 +170,17 @@ func checkMissingLocale(t *testing.T, source string) {
 	pgtest.WaitUntil(t, "the index is refused", func() bool {
 		return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND error LIKE '%xx_YY%does not exist%' AND definition ->> 'name' = 'note_body_idx')")
 	})
+	// A column can have the locale's name. The table is too large for a build by apply.
+	c.exec(`ALTER TABLE report ADD "xx_YY" text`, "INSERT INTO report SELECT id, repeat('a', 1000) FROM generate_series(4, 3000) id",
+		`CREATE INDEX report_text ON report (lower("xx_YY") COLLATE "C")`)
+	var indexError string
+	pgtest.WaitUntil(t, "the index is built or refused", func() bool {
+		indexError = pgtest.QueryValue[string](t, store, "SELECT coalesce(min(error), '') FROM slipstream.object WHERE definition ->> 'name' = 'report_text'")
+		return indexError != "" || pgtest.QueryValue[bool](t, store, "SELECT to_regclass('public.report_text') IS NOT NULL")
+	})
+	if indexError != "" {
+		t.Errorf("index report_text is refused: %s", indexError)
+	}
 	c.exec(`ALTER TABLE note ADD title text COLLATE "xx_YY"`)
 	for _, relation := range []string{"sorted", "label", "note", "tag", "secret", "title"} {
 		if result := c.query(c.replicaDSN+alice, "TABLE "+relation); !strings.HasPrefix(result, "55000 ") || !strings.Contains(result, "xx_YY") {

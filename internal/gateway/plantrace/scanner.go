@@ -152,7 +152,7 @@ func (p *scanner) finishToken(found *Findings) {
 	switch string(p.field) {
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
 		p.addObject(found, parseNumber(), true)
-	case ":collOid", ":varcollid", ":paramcollid", ":inputcollid":
+	case ":collOid", ":varcollid", ":paramcollid", ":inputcollid", ":funccolcollations":
 		if oid := parseNumber(); oid >= change.FirstUserOID {
 			p.addObject(found, oid, false)
 		}
