@@ -33,6 +33,8 @@
 - [Measuring any job, and a refusal outside the reported lag](benchmarks/benchmark-jobs.md)
 - [The benchmark's workload and lag measurement](benchmarks/benchmark-workload.md)
 - [What the rules against wrong answers cost the main job](benchmarks/cost-of-closing-wrong-answers.md)
+- [The current figures, beside their goals](benchmarks/current-figures.md)
+- [Figures of earlier builds](benchmarks/earlier-figures.md)
 - [The figures of release d656498](benchmarks/figures-of-d656498.md)
 - [One generator of migrations for the benchmark, the fault runs and the differential test](benchmarks/generated-migrations.md)
 - [Separate machines](benchmarks/separate-machines.md)
