@@ -66,8 +66,9 @@ func readTemplate(directory string) (entries []templateEntry, err error) {
 }
 
 // writeTemplate gives the copy a system identifier of its own, because nodes tell primaries apart by it.
+// Its upper half is the time of initdb in seconds, which must be in the past.
 func writeTemplate(entries []templateEntry, directory string) (err error) {
-	systemID := binary.NativeEndian.AppendUint64(nil, rand.Uint64()>>1)
+	systemID := binary.NativeEndian.AppendUint64(nil, rand.Uint64()>>2)
 	for _, entry := range entries {
 		path, content := filepath.Join(directory, entry.path), entry.content
 		if entry.path == controlFilePath {
