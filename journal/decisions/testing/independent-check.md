@@ -124,3 +124,74 @@ Sixteen runs of build cfe401a had **1,374 faults and 612,303 checked reads, and 
 - A hang holds a running `UPDATE` in a ptrace stop, on all replicas at once (`--kinds backend-hang-at-commit`). The nine stalls took 2.2 to 5.0 s.
 - A power loss drops a machine's unsynced writes and its store in memory. The table counts the nodes that 7 losses of machines hit.
 - Without a fault, a large table was unreadable for up to 17 s after a job, and for 23 s in a run with upgrades.
+
+## A second recorder, with routers and upgrades
+
+A model that wrote none of the code built its own recorder and checker from the documents. They share no code with `internal/lab`, and are not in this repository.
+**Six runs with 443 faults, 146,740 commits and 198,377 checked reads had no wrong or stale answer, no repeated write, no leak between clients and no seed.**
+
+### Method
+
+- **Cluster.** `slipstream cluster` with 2 relays, 3 replicas and a writing router, on PostgreSQL 18 and 5 CPUs of a busy machine. The router has 12 connections for each replica and 6 for the primary, so its 22 clients share them.
+- **Writers.** Six write directly and ten through the router: small transactions whose order changes the result, a keyless table with duplicates, `json` and `point`,
+  streamed updates of 30,000 rows with savepoints, rollbacks, and DDL on a view, a column and an index, and `TRUNCATE`.
+- **Readers.** They use two roles, an address of `127.0.0.0/8` each, three protocol modes, and random settings, `SET ROLE`, `max_staleness` and `min_lsn`.
+  Each read also returns its role, the rows that a policy shows it, two settings, its address and port, and a nonce.
+- **Faults.** For 130 s, replicas, relays and the router are killed, paused and restarted, and stores are killed, paused or lose a process. The series overlap.
+  From the third run on, two replicas can fail at once, and the router's backends on the primary are terminated about every 5 s.
+- **Oracle.** Each transaction inserts its ID into a table, and a `test_decoding` slot gives their commit order and positions. The checker computes each state from what the clients sent.
+
+| Promise | Check |
+|---|---|
+| P1 | A read equals the state after a prefix of the commits, and that prefix ends at `slipstream.position()`. `verify` passes at the end. |
+| P2 | `durable_lsn` never decreases, and neither `/status` nor the log shows a second seed. |
+| P3 | Within 60 s of each fault, reads of every table succeed with `max_staleness = 0`. No process exits by itself. |
+| P4 | A read has each commit that was acknowledged `max_staleness` before it began, and the write behind its `min_lsn`. |
+| P5 | No direct write fails. |
+| R1 | A session's reads never go backwards, and have its writes. No routed read fails while all direct probes of some replica succeed within 500 ms. |
+| R2 | An acknowledged write commits once, a rejected one never, and any other at most once. Role, settings, address and nonce are the client's own. |
+| DDL delays no other table | During DDL, a fresh read of other tables takes under 1 s, unless a fault or a large transaction overlaps it. |
+
+After each run the checker corrupts the record in 13 ways, and each must fail the check that it targets. That covers each row but P5 and the last.
+
+### Runs
+
+| Build | Source, store | Faults | Commits | Direct reads | Routed reads | Slowest routed read | Longest recovery |
+|---|---|---|---|---|---|---|---|
+| e5074f60 | wal, disk | 43 | 20,100 | 13,332 | 18,826 | 1.9 s | 11.9 s |
+| | pgoutput, disk | 41 | 18,700 | 10,930 | 13,767 | 2.9 s | 13.3 s |
+| d82ce649 | wal, disk | 82 | 20,158 | 10,769 | 14,967 | 4.4 s | 12.0 s |
+| | pgoutput, disk | 86 | 23,792 | 12,015 | 17,977 | 4.1 s | 7.4 s |
+| 2271ae39 | wal, disk | 91 | 31,405 | 15,884 | 27,816 | 1.8 s | 6.7 s |
+| | pgoutput, memory | 100 | 32,585 | 15,870 | 26,224 | 1.6 s | 5.9 s |
+
+The first four shared their CPUs with an upgrade run. While the router was up, 69 transactions got `40001` after their first result, 37 reads got `72000` while no replica was healthy, and 80 sessions ended as in finding 1.
+
+Upgrades ran under the same load and checks: `preflight`, the replicas, the relays, and then a router. None caused a seed, `verify` passed, and `inet_client_addr()` through the new router was always the client's.
+For the two older releases all nodes were stopped first, and their further steps were left out.
+
+| From | Source | Checked reads | Longest recovery |
+|---|---|---|---|
+| bbbd2b3, rolling | wal, pgoutput | 11,395 and 10,979 | 17.7 and 17.9 s |
+| 76adb19 | wal, pgoutput | 8,245 and 6,646 | 9.9 and 21.7 s |
+| d656498 | wal, pgoutput twice | 9,070, 5,975 and 8,919 | 16.6, 15.0 and 13.4 s |
+
+### Findings
+
+| | Finding | Cause |
+|---|---|---|
+| 1 | A routed session ends with `57P01` at its next read, if its backend on the primary is terminated just after an acknowledged write. | The router holds that connection for 50 ms before it exports the session's state. No replica had failed, and no answer was wrong. |
+| 2 | In the first pgoutput upgrade from d656498, two fresh reads of other tables were refused after 1 s, during a `TRUNCATE` and an `ALTER TABLE`. | Two clusters saturated the CPUs: such reads took about 0.3 s without DDL. Alone and on a later build, the maximum during DDL was 0.08 s. |
+| 3 | Replicas that had deferred DDL logged `all tables wait for a schema change`, 2 to 4 s after a relay's start. The two waits examined took under 0.4 s. | The entries that were not deferrable had the OIDs of Slipstream's own functions. That the relay's set-up sends them is inferred from the times. |
+| 4 | A router after an upgrade costs a second restart of each replica, unless the first one adds `--router-token-file`. | The upgrade steps named routers last. |
+| 5 | While the relays of bbbd2b3 were upgraded on wal, all replicas were up to 1.7 s stale. | Not examined |
+
+The checker was corrected four times, and the same records were then checked again:
+
+- It counted finding 1 as a failure of routing. It now reports those sessions separately.
+- It expected an address from d656498, whose `inet_client_addr()` is null.
+- It blamed DDL for a read of 2.5 s on a replica that was still catching up after its upgrade.
+- Its corruption for monotonic reads moved a session's first reads back together, which is no violation.
+
+The runs have no fault of the primary itself, partition, power loss, interrupted seed or large migration, and they do not measure how much work a restart repeats.
+They missed the leak through cached plans that 5482cfbc fixes, which needs particular statements.
