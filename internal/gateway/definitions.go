@@ -172,6 +172,9 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	}
 	b.setsOnlySession = statement.SetsOnlySession(source)
 	b.effects |= findCodeEffects(slices.Concat([]byte(source+" "), bytes.Join(clauses, []byte(" "))))
+	if formatAssignmentPattern.MatchString(source) || slices.ContainsFunc(clauses, isFormatClause) {
+		b.effects |= plansSessionValue
+	}
 }
 
 type revisionedIndex struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -41,6 +42,15 @@ type settingChanges struct {
 
 // formatSettingNames are the parameters that give a constant its value. SET TIME ZONE has the name "time".
 var formatSettingNames = []string{"time", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls"}
+
+// formatAssignmentPattern matches code that assigns one of formatSettingNames.
+var formatAssignmentPattern = regexp.MustCompile(`(?i)\b((re)?set\s+((local|session)\s+)?"?|set_config\s*\(\s*'+)(time\s+zone|` + strings.Join(formatSettingNames[1:], "|") + `)\b`)
+
+// isFormatClause reports whether clause, an element of pg_proc.proconfig, assigns one of formatSettingNames.
+func isFormatClause(clause []byte) bool {
+	name, _, _ := strings.Cut(string(clause), "=")
+	return slices.Contains(formatSettingNames, statement.LowerASCII(name))
+}
 
 func (c *settingChanges) noteCommit() { c.hasUnreportedCommit = c.hasChangedSettings }
 

@@ -36,7 +36,10 @@ const addressFixture = `
 	ALTER TABLE tenant_secret ENABLE ROW LEVEL SECURITY;
 	CREATE POLICY own_tenant ON tenant_secret USING (tenant = get_tenant());
 	GRANT SELECT ON tenant_secret TO PUBLIC;
-	CREATE FUNCTION get_midnight() RETURNS int LANGUAGE plpgsql STABLE AS $$BEGIN RETURN extract(epoch FROM '1970-01-02'::timestamptz); END$$;`
+	CREATE FUNCTION get_midnight() RETURNS int LANGUAGE plpgsql STABLE AS $$BEGIN RETURN extract(epoch FROM '1970-01-02'::timestamptz); END$$;
+	CREATE FUNCTION get_midnight_by_clause() RETURNS int LANGUAGE plpgsql STABLE SET timezone = 9 AS 'BEGIN RETURN get_midnight(); END';
+	CREATE FUNCTION get_midnight_by_call() RETURNS int LANGUAGE plpgsql AS $$DECLARE zone text := current_setting('TimeZone'); result int; BEGIN
+		PERFORM set_config('TimeZone', '9', false); result := get_midnight(); PERFORM set_config('TimeZone', zone, false); RETURN result; END$$;`
 
 func TestClientAddresses(t *testing.T) {
 	t.Parallel()
@@ -145,6 +148,10 @@ func testFunctionHasNoConstantOfOtherClient(t *testing.T, f *fleet) {
 	west.expect(sql, "90000 I")
 	east.query("BEGIN; SET TIME ZONE 9; DISCARD PLANS; " + sql + "; ROLLBACK")
 	west.expect(sql, "90000 I")
+	for _, caller := range []string{"SELECT get_midnight_by_clause()", "SELECT get_midnight_by_call()"} {
+		east.expect("BEGIN; DISCARD PLANS; "+caller+"; COMMIT", "54000 I")
+		west.expect(sql, "90000 I")
+	}
 }
 
 // Replica 1 has other rules than the one that has authenticated the clients. A connection of another address must not bypass them.

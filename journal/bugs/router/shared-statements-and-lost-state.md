@@ -32,7 +32,10 @@ prepared statement. The declaration is untrue, but harmless on a standby while a
 **A constant in PL/pgSQL.** `'1970-01-02'::timestamptz` in any function kept the time zone of the backend's first caller. The router now discards the plans, and prepares the statements again,
 if the next client has other formats or the previous one has changed them. The gateway treats an assignment that a request has reverted like a local one.
 
-Tests: `TestClientAddresses`. Not covered: a function in C that reads a setting, and a format that a function assigns only while it calls another one.
+A function that assigns a format only while it calls another one, in a `SET` clause or in its code, leaked such a constant too. It now has the effect of those immutable functions.
+
+Tests: `TestClientAddresses`. Not covered, and not reproduced: an `IMMUTABLE` function in C that reads a setting, and a function that assigns and restores a format whose name its text does not show.
+Treating every immutable function in C as such would plan each query of PostGIS again.
 
 ## Computed SET and PREPARE were lost at a move
 
