@@ -115,6 +115,15 @@ func (h *History) seedReplica(first, last int) {
 	}
 }
 
+// refuseReads makes the replica stale, for reason, from second first to second last.
+func (h *History) refuseReads(first, last int, reason string) {
+	h.freezeReplica(first-1, last)
+	for second := first; second <= last; second++ {
+		h.failRead(second, "72000")
+		h.replicaSampleAt(second).Reason = reason
+	}
+}
+
 // failRead makes the read in second fail, and returns it.
 func (h *History) failRead(second int, sqlState string) *Read {
 	read := h.readAt(second)
@@ -440,6 +449,18 @@ func TestCheck(t *testing.T) {
 		{"endless seed for damage that is found after the recovery", Liveness, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
 			h.seedReplica(50, lastSecond)
+		}},
+		{"wait for a turn to seed", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.refuseReads(11, 30, seedTurnReason+": a gap")
+		}},
+		{"equal wait for another reason", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.refuseReads(11, 30, "apply is behind")
+		}},
+		{"overdue turn to seed", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.refuseReads(11, 90, seedTurnReason+": a gap")
 		}},
 		{"synchronous standby", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].SynchronousStandbys = 1 }},
 		{"slot holds an xmin", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].Slots[0].HoldsXmin = true }},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 )
 
 // period is a span of time.
@@ -71,8 +72,11 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 	return stalls
 }
 
+// seedTurnReason begins the status of a replica that serves its last snapshot until fewer others are seeding.
+const seedTurnReason = "it waits for its turn to seed"
+
 // listExcludedIntervals returns the periods of an episode in which a stalled replica could not apply:
-// a fault other than a stall of apply was in force, the replica was seeding or restoring, or none of its relays had a later position.
+// a fault other than a stall of apply was in force, the replica was seeding, waiting to seed or restoring, or none of its relays had a later position.
 func listExcludedIntervals(history *History, node string, stalled stall, during episode, samplesByNode map[string][]Sample) (excused []period) {
 	var hangs []period
 	for _, fault := range during.faults {
@@ -92,7 +96,7 @@ func listExcludedIntervals(history *History, node string, stalled stall, during 
 	}
 	previousEnd := start
 	for _, sample := range listSamples(node) {
-		if sample.Seeding || sample.Restoring {
+		if sample.Seeding || sample.Restoring || strings.HasPrefix(sample.Reason, seedTurnReason) {
 			excused = append(excused, period{previousEnd, sample.End}.subtract(hangs)...)
 		}
 		previousEnd = sample.End
