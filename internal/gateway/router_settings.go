@@ -44,7 +44,7 @@ type settingChanges struct {
 var formatSettingNames = []string{"time", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls"}
 
 // formatAssignmentPattern matches code that assigns one of formatSettingNames.
-var formatAssignmentPattern = regexp.MustCompile(`(?i)\b((re)?set\s+((local|session)\s+)?"?|set_config\s*\(\s*'+)(time\s+zone|` + strings.Join(formatSettingNames[1:], "|") + `)\b`)
+var formatAssignmentPattern = regexp.MustCompile(`(?i)\b((re)?set\s+((local|session)\s+)?"?|set_config\s*\(\s*(e?'+|\$\w*\$))(time\s+zone|` + strings.Join(formatSettingNames[1:], "|") + `)\b`)
 
 // isFormatClause reports whether clause, an element of pg_proc.proconfig, assigns one of formatSettingNames.
 func isFormatClause(clause []byte) bool {

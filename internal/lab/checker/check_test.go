@@ -124,6 +124,13 @@ func (h *History) refuseReads(first, last int, reason string) {
 	}
 }
 
+// addSeedingPeer adds the samples of another replica that seeds from second first to second last.
+func (h *History) addSeedingPeer(first, last int) {
+	for second := first; second <= last; second++ {
+		h.Samples = append(h.Samples, Sample{Node: "peer", Start: seconds(float64(second)), End: seconds(float64(second)), Reachable: true, Seeding: true})
+	}
+}
+
 // failRead makes the read in second fail, and returns it.
 func (h *History) failRead(second int, sqlState string) *Read {
 	read := h.readAt(second)
@@ -453,14 +460,22 @@ func TestCheck(t *testing.T) {
 		{"wait for a turn to seed", accepted, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
 			h.refuseReads(11, 30, seedTurnReason+": a gap")
+			h.addSeedingPeer(11, 30)
+		}},
+		{"wait for a turn while no replica seeds", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
+			h.refuseReads(11, 30, seedTurnReason+": a gap")
+			h.addSeedingPeer(11, 12)
 		}},
 		{"equal wait for another reason", Liveness, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
 			h.refuseReads(11, 30, "apply is behind")
+			h.addSeedingPeer(11, 30)
 		}},
 		{"overdue turn to seed", Liveness, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 11)
 			h.refuseReads(11, 90, seedTurnReason+": a gap")
+			h.addSeedingPeer(11, 90)
 		}},
 		{"synchronous standby", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].SynchronousStandbys = 1 }},
 		{"slot holds an xmin", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].Slots[0].HoldsXmin = true }},

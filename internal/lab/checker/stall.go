@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 )
 
 // period is a span of time.
@@ -76,7 +77,7 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 const seedTurnReason = "it waits for its turn to seed"
 
 // listExcludedIntervals returns the periods of an episode in which a stalled replica could not apply:
-// a fault other than a stall of apply was in force, the replica was seeding, waiting to seed or restoring, or none of its relays had a later position.
+// a fault other than a stall of apply was in force, the replica was seeding, waiting for another's seed or restoring, or none of its relays had a later position.
 func listExcludedIntervals(history *History, node string, stalled stall, during episode, samplesByNode map[string][]Sample) (excused []period) {
 	var hangs []period
 	for _, fault := range during.faults {
@@ -94,9 +95,12 @@ func listExcludedIntervals(history *History, node string, stalled stall, during 
 		}
 		return samples[countUntil(start):countUntil(max(start, end))]
 	}
+	isAnySeeding := func(at Time) bool {
+		return slices.ContainsFunc(history.Samples, func(sample Sample) bool { return sample.Seeding && (sample.End-at).Abs() <= time.Second })
+	}
 	previousEnd := start
 	for _, sample := range listSamples(node) {
-		if sample.Seeding || sample.Restoring || strings.HasPrefix(sample.Reason, seedTurnReason) {
+		if sample.Seeding || sample.Restoring || strings.HasPrefix(sample.Reason, seedTurnReason) && isAnySeeding(sample.End) {
 			excused = append(excused, period{previousEnd, sample.End}.subtract(hangs)...)
 		}
 		previousEnd = sample.End
