@@ -34,7 +34,7 @@ if the next client has other formats or the previous one has changed them. The g
 
 A function that assigns a format only while it calls another one, in a `SET` clause or in its code, leaked such a constant too. It now has the effect of those immutable functions.
 
-Tests: `TestClientAddresses`. Not covered, and not reproduced: an `IMMUTABLE` function in C that reads a setting, and a function that assigns and restores a format whose name its text does not show.
+Tests: `TestClientAddresses`. Not covered, and not reproduced: an `IMMUTABLE` function in C that reads a setting, and a function that assigns and restores a format whose name `prosrc` does not show.
 Treating every immutable function in C as such would plan each query of PostGIS again.
 
 ## Computed SET and PREPARE were lost at a move

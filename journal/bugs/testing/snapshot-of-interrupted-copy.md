@@ -28,6 +28,6 @@ A relay that was paused in it held back vacuum until it resumed. The primary now
 The seed that follows now begins a further episode, with the 60 s bound. No run had failed for this, and the reports of about 190 recorded histories did not change.
 
 **A third.** In a run of 132 faults (seed 3928011797), all three relays lost their logs at once, so every replica had to seed. One served its last snapshot for 6.7 s until its turn came, as designed, and the checker added that to 5 s without a usable relay:
-a stall of 11.7 s. The wait for a turn now counts as part of the seed, under the 60 s bound. The same history then has no violation, and its longest judged stall is 4.9 s.
+a stall of 11.7 s. The wait for a turn now counts as part of the seed, under the 60 s bound, but only while another replica is seeding: a second reader saw that the reason alone would hide a leaked turn. The same history then has no violation, and its longest judged stall is 4.9 s.
 
 **Test.** The cases on snapshots and damage in `TestCheck`, `TestSnapshotAgeExcludesJumpOfWallClock` and `TestServerEndsAbandonedLoad`.

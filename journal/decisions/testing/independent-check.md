@@ -195,3 +195,20 @@ The checker was corrected four times, and the same records were then checked aga
 
 The runs have no fault of the primary itself, partition, power loss, interrupted seed or large migration, and they do not measure how much work a restart repeats.
 They missed the leak through cached plans that 5482cfbc fixes, which needs particular statements.
+
+### Later runs of the final code
+
+The recorder ran again on both sources after the last fixes of the router: 184 faults, 80,637 checked reads and no violation.
+
+`chaos` ran with `--load 0.5` and all its nodes on five CPUs of a busy machine:
+
+| Options | Seed | Faults | Checked reads | Outcome |
+|---|---|---|---|---|
+| wal, `--standby --relays 3 --following-relays 1` | 3928011797 | 132 | 18,228 | One stall of 11.7 s, which was [the checker's mistake](../../bugs/testing/snapshot-of-interrupted-copy.md) |
+| pgoutput, `--migrations --routers 2 --writing-routers 1`, 3 replicas | 1561605446 | 11 | 14,733 | **Failed** with 8 violations, and ended early. No answer was wrong. |
+
+The second run had 27 migrations in under four minutes, and deferrals of up to 11 s. Its violations have two causes, and neither is fixed:
+
+- A replica's seed was interrupted twice, failed twice more because its peers refused catalog reads during their deferrals, and then waited 15 s for the primary's open transactions.
+  It had kept ranges of its first snapshot, so it applied 34 s of migrations, at about the speed at which they ran, before it could publish. It recovered after 84 s, and the checker saw a stall of 43 s.
+- Reads of a function that had just been created got `40001` after 5 s, because a deferral takes every change of the catalog. The docs state that error, and the checker does not allow it.
