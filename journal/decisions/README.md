@@ -40,6 +40,7 @@
 - [Separate machines](benchmarks/separate-machines.md)
 - [The measurements that the design started from](benchmarks/starting-measurements.md)
 - [Three regions, routers and real power loss](benchmarks/three-regions.md)
+- [Where the time goes on one machine](benchmarks/time-on-one-machine.md)
 - [Where the time goes on separate machines](benchmarks/time-on-separate-machines.md)
 - [Twelve replicas on one machine](benchmarks/twelve-replicas.md)
 - [Workloads that the code was not tuned to](benchmarks/untuned-workloads.md)
