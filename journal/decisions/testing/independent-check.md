@@ -206,9 +206,15 @@ The recorder ran again on both sources after the last fixes of the router: 184 f
 |---|---|---|---|---|
 | wal, `--standby --relays 3 --following-relays 1` | 3928011797 | 132 | 18,228 | One stall of 11.7 s, which was [the checker's mistake](../../bugs/testing/snapshot-of-interrupted-copy.md) |
 | pgoutput, `--migrations --routers 2 --writing-routers 1`, 3 replicas | 1561605446 | 11 | 14,733 | **Failed** with 8 violations, and ended early. No answer was wrong. |
+| pgoutput, `--routers 2 --writing-routers 1`, 3 replicas | 786712448 | 104 | 49,997 | No violation |
+| wal, `--migrations --store-medium memory`, 2 replicas | 2528753239 | 64 | 3,792 | No violation, in 74 migrations |
+| wal, `--full-load` at the default load, on 30 CPUs | 3088779526 | 20 | 225,845 | **Failed** with one late recovery |
 
 The second run had 27 migrations in under four minutes, and deferrals of up to 11 s. Its violations have two causes, and neither is fixed:
 
 - A replica's seed was interrupted twice, failed twice more because its peers refused catalog reads during their deferrals, and then waited 15 s for the primary's open transactions.
   It had kept ranges of its first snapshot, so it applied 34 s of migrations, at about the speed at which they ran, before it could publish. It recovered after 84 s, and the checker saw a stall of 43 s.
 - Reads of a function that had just been created got `40001` after 5 s, because a deferral takes every change of the catalog. The docs state that error, and the checker does not allow it.
+
+In the last run, a relay lost its slot while an open transaction had changed a catalog. It therefore could not read the open transactions again, and waited for all of them to end, which included a rebill of 86 s.
+It recovered after 82 s. The other relay served the replicas meanwhile. The docs state that wait, and it is not fixed.
