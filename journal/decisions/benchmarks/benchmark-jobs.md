@@ -35,7 +35,7 @@ Markers of that period did not count, but its refusals did. So the replica reall
 
 ## Generated jobs on cfe401a
 
-[Performance](../../../docs/performance.md#bulk-jobs) has the summary. These seeds exceeded 1 s with 2M rows on 8 cores, and are where to continue:
+[The earlier figures](earlier-figures.md#bulk-jobs) have the summary. These seeds exceeded 1 s with 2M rows on 8 cores, and are where to continue:
 
 | Seed | Job | Maximum lag, ms | Standby |
 |---|---|---|---|

@@ -164,16 +164,3 @@ On 32 cores a running store [drained](../apply/measured-weights.md) one transact
 | A store on disk | Page images after each checkpoint, whose interval [bounds the recovery time](../../../docs/operations.md#checkpoints) |
 
 At the full load a replica needs about 1.5 cores for its store and 0.45 for its Go process, which peaks at about 420 MiB.
-
-### Room for updates
-
-An update costs [much less](../store/store-row-cost.md) if the row's page has room for the new version. A store chooses each table's fillfactor from the updates that it, or the primary before the seed, has seen:
-
-| Table | Fillfactor |
-|---|---|
-| Half of its rows have been updated | 49 |
-| It is small, and its rows are updated repeatedly | 10 |
-| It is updated, but would not stay cached at twice its size | 93 |
-
-A seed also leaves room once in other keyed tables, up to half of `shared_buffers` in all, and later inserts may fill it. A table that large transactions load later gets the same room, until small transactions
-have inserted 10,000 rows into it or such tables together exceed `shared_buffers`. A table with room is twice as large.
