@@ -92,7 +92,8 @@ One run each. The first six are of 13076af9 (2.6 s of steal together), the next 
 | `cloning` | f9ee89f9 | 2221975644, 1904763511 | Under 0.3 | 13 CPU-s against 8 |
 | `router-cost` | f9ee89f9 | 1019962868 | 4.0 | 49,277 queries a second on all threads, and 90,127 at the gateways |
 | `router-faults`, 20,000 and 50,000 reads/s | f9ee89f9 | 2824634549, 905841412 | 4.3, 31.0 | At 50,000 the latency was 11,338 / 25,548 / 27,342. |
-| pgoutput, 60,000 and 80,000 bookings/s | f9ee89f9 | 3873241449, 823699250 | 0.3 | 1.2M and 1.6M bookings were visible 49 and 70 s after the start. |
+| pgoutput, 60,000 and 80,000 bookings/s | f9ee89f9 | 3873241449, 823699250 | 0.3 | Maximum lags of 44 and 65 s: 1.2M and 1.6M bookings were visible 49 and 70 s after the start, about 24,000 a second. |
+| pgoutput, 10,000 to 40,000 bookings/s | a305c7b1 | 516886398, 3642769278, 38101037, 1166346341 | 0.1 to 1.6 | Slipstream's backends on the primary used 0.66, 0.87, 1.07 and 1.08 cores. At 40,000 the maximum was 31 s. The manual had said 60,000 small transactions; a booking writes three rows. |
 
 ## The goals
 
