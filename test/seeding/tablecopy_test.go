@@ -2,12 +2,16 @@ package seeding
 
 import (
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -44,7 +48,16 @@ func TestCopyOfKeylessTableResumesUnlessItIsWritten(t *testing.T) {
 	c := startWithMissingTable(t, "events", `CREATE TABLE events (kind int, padding text); ALTER TABLE events REPLICA IDENTITY FULL;
 		INSERT INTO events SELECT i % 3, repeat('p', 1000) FROM generate_series(1, 2000) i`)
 	replica := c.Replicas[0]
-	c.runUntilCrash(replica, crashpoint.AfterRange, crashpoint.AfterIndexBuild)
+	// A range commits asynchronously, so it survives for certain only if the store completes the shutdown that the crash begins.
+	c.startWithCrashPoint(replica, crashpoint.AfterRange)
+	pgtest.WaitUntil(t, "the replica has crashed and its store has shut down", func() bool {
+		if replica.IsRunning() {
+			return false
+		}
+		_, err := os.Stat(filepath.Join(replica.StoreDirectory(), "data", "postmaster.pid"))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+	c.runUntilCrash(replica, crashpoint.AfterIndexBuild)
 	c.expectAnyLogLine(replica, repairMessage, "public.events")
 	c.expectLogLines(replica, 0, tableRestartMessage)
 

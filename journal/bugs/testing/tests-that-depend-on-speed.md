@@ -28,3 +28,9 @@ The failures at a load average of 147 were not reproduced, and their logs are lo
 
 **Cost.** A node that saturates the disk can at most double a bound. The chaos tests still need enough CPU for their load:
 beside two test suites and that planted run on eight CPUs, a replica stayed stale for 197 s, which fails under each rule.
+
+## A kill that raced with the store's shutdown
+
+`TestCopyOfKeylessTableResumesUnlessItIsWritten` failed once on two cores, while another program saturated the disk: after a crash at `after-range`, the copy began again without a word about resuming.
+A range commits asynchronously. The replica's death begins a fast shutdown of its store, which writes the WAL, and the test killed the store meanwhile. Normally the shutdown is first; the log suggests that it was not here, and that was not reproduced.
+Losing one range is within the promise, so the test now waits for that shutdown. Its second crash still kills the store.
