@@ -77,7 +77,9 @@ One run each. The first six are of 13076af9 (2.6 s of steal together), the next 
 | 1424359372 | 0.5 | 1,259 / 1,309 | 4,549 / 4,625 | 1.3; 4.8; 0.0 | 0.34; 0.05 | 0 of 19 | Lag, unavailable, DDL |
 | 206736914, a rewrite | 12.8 | 20,279 / 20,969 | 1,358 / 1,829 | 62.8; 11.3; 11.4 | 12.75; 3.05 | 64 of 84 | All |
 
-**The last seed breaks the bound of 2 s for untouched tables,** with 315 failed reads. Its cause was not investigated.
+**The last seed breaks the bound of 2 s for untouched tables,** with 315 failed reads. A second run, on another busy machine, lagged 8.6 s and had the table unavailable for 28 s.
+Its log shows the leader waiting 7.6 s at the commit of the type change for 16 workers, which had 577,018 of the 1M rewritten rows left after the first second. The deferral began only then, and took 19 s.
+So a deferral bounds a commit's DDL, but not the rows of its rewrites. It is not fixed.
 
 ## Other scenarios
 
@@ -115,6 +117,27 @@ One run each. The first six are of 13076af9 (2.6 s of steal together), the next 
 | `orders`: 1.5 times the standby's CPU time, half its p99 | 2.8 to 3.0 times; 0.7 to 3.1 times | Missed |
 | Point queries at 90% of a direct connection | 55 to 63%, on 32 cores | Missed |
 | A dashboard's slowest scan as on the standby | 0.67 to 0.72 s in memory and 1.2 to 1.4 s on disk, against 0.78 to 0.90 | Met in memory |
+
+The goals that no benchmark above measures:
+
+| Goal | Result | Verdict |
+|---|---|---|
+| No known wrong answer | The last four are closed. Two rare kinds of function can keep a client's setting in a shared plan; neither was reproduced. | Nearly met |
+| `gateway` and `schema` have fewer lines | Both grew, to about 13,000 and 29,000. | Missed |
+| A CI that refuses only real faults, in under 25 minutes | 21 minutes. Rare failures by chance were still found until the end. | Time met |
+| Types, keyless tables, catalogs and `preflight` | Built and tested. A busy table whose generated column uses a library can stay unreadable on pgoutput before 18. TimescaleDB was not run. | Met, with known issues |
+| Routing, failover, pooling, outages and writes | Built, and tested under faults. A login needs a replica. | Met, with known issues |
+| Resumable seeds, clones, copies and transactions | They survived [nine real power losses](three-regions.md). | Met |
+| A table copy builds its indexes in a shadow table | Not built | Not reached |
+| 5 TB, and three times a standby's rate on cold data | The largest run of this code had 10 GB; the rate was [missed](../store/cold-data.md). | Not shown; missed |
+| A prototype of physical replay | Not begun | Not reached |
+| 50 replicas at 100 ms and at most 1 s | The median replica has 123 to 355 ms and 0.5 s; [machines short of CPU time](time-on-separate-machines.md) up to 89 s. | Missed |
+| 60,000 clients, and no failed read when a machine dies | 0 of 4.2M, in one region | Met, in one run |
+| 1M reads a second, growing linearly | 220,000 with 32 routers, at a p99 of 1.2 s | Missed |
+| One round trip more in other regions | p99 of 0.55 and 1.4 s | Missed |
+| Twice as good as a physical standby | In the median migration, a ninth of its lag. In the main job, 1.3 times its lag and twice its CPU time. | Missed |
+| Upgrades without a seed | From all three releases, on both sources | Met |
+| A README of 700 words, and a third fewer words in the docs | About 730; about 31,000 against 34,000 with fewer features | Met; missed |
 
 ## Not measured
 
