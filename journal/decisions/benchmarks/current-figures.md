@@ -105,7 +105,7 @@ So a deferral bounds a commit's DDL, but not the rows of its rewrites. It is not
 | Router: no error at 50,000 reads/s under faults, and a fault adds under 1 s | No error; 0.81 s at 20,000 reads/s | Met at 20,000. One machine carries 34,400. |
 | 20,000 clients at under 50 kB | 19,000 at 18 kB | Met for 19,000 |
 | PgBouncer's rate on one core and twice it on four; under 0.15 ms added | 1.06 and 2.14 times; 0.13 ms | Met, in one run |
-| A read after a write: p50 under 5 ms, p99 under 15 | 3.7 and 16 ms; idle 2.8 and 10 | p99 missed by 1 ms |
+| A read after a write: p50 under 5 ms, p99 under 15 | 3.7 and 16 ms; idle 2.8 and 10 | p99 missed by at most 1 ms |
 | Migrations: lag; unavailability; DDL time; dashboards | 5, 11, 8 and 11 of 15 seeds | Missed, and 30 seeds were asked for |
 | Any job: p99 under 250 ms, maximum under 1 s | 15 of 19, at 3,000 bookings/s instead of 20,000 | Missed |
 | A clone in half of `pg_basebackup`'s time, and 1 TB an hour | 1.04 times a standby's time; 2 TB an hour at 2 GB | Time missed, rate met |

@@ -164,3 +164,5 @@ On 32 cores a running store [drained](../apply/measured-weights.md) one transact
 | A store on disk | Page images after each checkpoint, whose interval [bounds the recovery time](../../../docs/operations.md#checkpoints) |
 
 At the full load a replica needs about 1.5 cores for its store and 0.45 for its Go process, which peaks at about 420 MiB.
+
+pgoutput carried about 230,000 updated rows a second without small transactions. That was not measured again.
