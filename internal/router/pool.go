@@ -97,7 +97,8 @@ type connectionSet struct {
 	limit, slotCount int
 	// openingCount counts the slots that have no connection yet.
 	openingCount int
-	// isSticky is set if a connection should pass to another session only when no slot is left.
+	// isSticky is set for the primary, where no gateway observes what a backend retains. A connection then serves only the session
+	// that has opened it. Another session gets its slot, and only when none is free.
 	isSticky   bool
 	partitions map[*pool]*partition
 	// idle holds each *connection that is not borrowed, the longest idle first, and waiters each *claim in the order of arrival.
@@ -135,6 +136,9 @@ type claim struct {
 }
 
 func (c *claim) canUse(idle *connection) bool {
+	if idle.backend != nil {
+		return idle == c.preferred
+	}
 	return c.state != nil && idle.partition.pool == c.pool && (idle.privateState == nil || idle.privateState == c.state) &&
 		c.state.canReplace(&idle.state)
 }
@@ -152,16 +156,17 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	var reusable *connection
 	own := s.partitions[c.pool]
 	preferred := c.preferred
-	isPreferable := preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil && s.isPreferable(preferred, c)
+	isPreferable := preferred != nil && own != nil && preferred.partition == own && preferred.idleElement != nil && c.canUse(preferred) &&
+		(s.isSticky || preferred.state.hash == c.state.hash)
 	if isPreferable && (s.isSticky || c.hasAffinity(now)) {
 		return s.borrow(preferred, now), true
 	}
-	if own != nil {
+	if own != nil && !s.isSticky {
 		for _, idle := range slices.Backward(own.idle[max(0, len(own.idle)-maxSearchLength):]) {
 			if !c.canUse(idle) {
 				continue
 			}
-			if reusable = idle; idle.state.hash == c.state.hash && !s.isSticky {
+			if reusable = idle; idle.state.hash == c.state.hash {
 				return s.borrow(idle, now), true
 			}
 		}
@@ -175,7 +180,7 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	case reusable != nil && (isPoolFull || s.slotCount >= s.limit || !c.mayOpen):
 		return s.borrow(reusable, now), true
 	case !c.mayOpen:
-	case isPoolFull && len(own.idle) > 0:
+	case isPoolFull && len(own.idle) > 0 && !s.isSticky:
 		s.removeIdle(own.idle[0])
 	}
 	if c.mayOpen && s.findSlot() {
@@ -184,14 +189,6 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	}
 	s.enqueue(c, now)
 	return nil, false
-}
-
-// isPreferable reports whether the claim's previous connection, which is idle, still has the claim's state.
-func (s *connectionSet) isPreferable(previous *connection, c *claim) bool {
-	if s.isSticky {
-		return previous.owner != nil && &previous.owner.state == c.state
-	}
-	return c.state != nil && previous.state.hash == c.state.hash && c.canUse(previous)
 }
 
 // withdraw ends a queued claim, and returns what it may have been granted meanwhile.
@@ -258,7 +255,7 @@ func (s *connectionSet) release(c *connection, now time.Time) {
 	}
 	s.setActive(c, false, now)
 	c.releasedAt, c.idleElement, c.partition.idle = now, s.idle.PushBack(c), append(c.partition.idle, c)
-	if replacing != nil || int64(c.partition.connectionCount) > c.partition.pool.sessionCount.Load() {
+	if replacing != nil || s.slotCount > s.limit || int64(c.partition.connectionCount) > c.partition.pool.sessionCount.Load() {
 		s.removeIdle(c)
 		s.grantSlots()
 	}
@@ -426,7 +423,7 @@ func (s *connectionSet) unlinkIdle(c *connection) {
 
 func (s *connectionSet) removeIdle(c *connection) {
 	s.unlinkIdle(c)
-	c.close()
+	c.closeIdle()
 	s.freeSlot(c.partition)
 	c.conn, c.reader, c.state, c.owner = nil, pgwire.MessageReader{}, sessionState{}, nil // An idle session can still refer to c.
 }

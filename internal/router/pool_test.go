@@ -31,6 +31,11 @@ func TestIdleSessionTakesTheLatestConnectionWithItsState(t *testing.T) {
 		shared.sessionCount.Store(3)
 		owner := &session{state: buildState(test.settings...)}
 		connections := []*connection{{state: owner.state, owner: owner}, {state: owner.state}, {state: buildState(routerlink.Setting{Name: "a"})}}
+		for _, opened := range connections {
+			if test.isSticky {
+				opened.backend = &primaryBackend{}
+			}
+		}
 		if test.isPrivate {
 			connections[0].privateState = &owner.state
 		}

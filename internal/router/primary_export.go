@@ -65,10 +65,6 @@ func (s *session) exportState() error {
 	if isPrimaryLoss(err) {
 		return explainPrimaryLoss(err, false)
 	}
-	if routines, c := s.server.primary.routines.Load(), s.primary.held; routines != nil &&
-		(routines.isAlwaysPrivate || mayCallAny(&c.backend.effects, routines.privateNames)) {
-		c.privateState = &s.state
-	}
 	s.routing.NoteExport(isPinned || err != nil, time.Now())
 	s.releaseHeld()
 	return nil

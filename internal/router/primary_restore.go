@@ -2,33 +2,20 @@ package router
 
 import (
 	"iter"
-	"maps"
 	"regexp"
 	"slices"
 	"unique"
 
-	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 )
 
-// resetSQL is DISCARD ALL without the prepared statements, which the next session often shares. A connection with cursors, locks,
-// channels or temporary objects never passes to another session.
-const resetSQL = "RESET session_authorization; RESET ALL; SET role = 'none'; DISCARD PLANS; DISCARD SEQUENCES"
-
-// restoreOnPrimary gives a backend the session's settings and statements, after it has removed those of any other session.
-// It sends at least one request, so that no write is sent on a connection that has ended in the pool.
+// restoreOnPrimary gives the session's own backend its settings and statements. The backend has answered a request afterwards,
+// so that no write is sent on a connection that has ended in the pool.
 func (s *session) restoreOnPrimary(c *connection) error {
 	var err error
-	if c.hasUnnamedStatement = false; c.owner == s {
+	if c.hasUnnamedStatement = false; c.wasIdle {
 		_, err = s.runOneOnBackend(c, pgwire.AppendMessage(nil, 'S'))
-	} else {
-		c.owner, c.backend.effects, c.backend.parsedNames = s, statement.SessionEffects{}, nil
-		c.state.setSettings(unique.Make(routerlink.Settings("")))
-		c.backend.digest = ""
-		if _, err = s.queryPrimary(c, resetSQL); err == nil {
-			s.addStatementEffects(c, maps.Keys(c.state.statements))
-		}
 	}
 	// After an export that has failed, the backend's state is newer than the session's.
 	if err != nil || s.routing.IsPinnedToPrimary() {

@@ -21,9 +21,6 @@ type routineEffects struct {
 	// alwaysHidesState is set if a trigger can run one.
 	hidingNames      map[string]bool
 	alwaysHidesState bool
-	// privateNames and isAlwaysPrivate are the same for routines in a language whose interpreter has variables that outlive a call.
-	privateNames    map[string]bool
-	isAlwaysPrivate bool
 }
 
 // listRoutinesSQL omits Slipstream's own, which assign settings only for their transaction.
@@ -31,11 +28,10 @@ type routineEffects struct {
 const listRoutinesSQL = `SELECT pg_catalog.encode(pg_catalog.convert_to(proname, pg_catalog.getdatabaseencoding()), 'hex'),
 	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END,
 		pg_catalog.pg_get_function_sqlbody(p.oid)), pg_catalog.getdatabaseencoding()), 'hex'),
-	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype), provolatile = 'v',
-	lanname NOT IN ('c', 'internal', 'sql', 'plpgsql')
+	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype), provolatile = 'v'
 FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
 WHERE p.oid >= 16384 AND nspname <> 'slipstream'
-UNION ALL SELECT '', pg_catalog.encode(pg_catalog.convert_to(pg_catalog.pg_get_ruledef(oid), pg_catalog.getdatabaseencoding()), 'hex'), true, false, false
+UNION ALL SELECT '', pg_catalog.encode(pg_catalog.convert_to(pg_catalog.pg_get_ruledef(oid), pg_catalog.getdatabaseencoding()), 'hex'), true, false
 FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND pg_catalog.strpos(ev_action::pg_catalog.text, ':funcid 2078 ') > 0`
 
 func (s *session) readRoutines(c *connection, version string) (*routineEffects, error) {
@@ -45,7 +41,7 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 	}
 	routines := &routineEffects{version: version, volatileNames: map[string]bool{}}
 	placeholderNames, callers := map[string]bool{}, map[string][]string{}
-	var hidingNames, writingNames, privateNames, triggerNames []string
+	var hidingNames, writingNames, triggerNames []string
 	for _, row := range rows {
 		decodedName, _ := hex.DecodeString(row[0])
 		source, _ := hex.DecodeString(row[1])
@@ -56,9 +52,6 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 		}
 		if effects.MayWrite && isVolatile && !isTrigger {
 			writingNames = append(writingNames, name)
-		}
-		if row[4] == "t" {
-			privateNames = append(privateNames, name)
 		}
 		if isTrigger {
 			triggerNames = append(triggerNames, name)
@@ -72,8 +65,6 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 	}
 	routines.hidingNames, routines.writingNames = addCallers(hidingNames, callers), addCallers(writingNames, callers)
 	routines.alwaysHidesState = slices.ContainsFunc(triggerNames, func(name string) bool { return routines.hidingNames[name] })
-	routines.privateNames = addCallers(privateNames, callers)
-	routines.isAlwaysPrivate = slices.ContainsFunc(triggerNames, func(name string) bool { return routines.privateNames[name] })
 	routines.placeholderNames = slices.Collect(maps.Keys(placeholderNames))
 	return routines, nil
 }

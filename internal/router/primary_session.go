@@ -129,8 +129,9 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 		err = s.restoreOnPrimary(c)
 	}
 	if err != nil {
-		if s.discardHeld(); wasIdle && convertError(err) == nil {
-			return fmt.Errorf("%w: %w", errExpiredConnection, err)
+		// A new backend can accept a setting that a used one refuses, such as temp_buffers.
+		if s.discardHeld(); wasIdle {
+			return fmt.Errorf("%w: %s", errExpiredConnection, err.Error())
 		}
 		return err
 	}
@@ -140,7 +141,7 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 	return err
 }
 
-// acquirePrimary prefers the session's own connection, and then a new one.
+// acquirePrimary returns the session's own connection, or else a new one.
 func (s *session) acquirePrimary(deadline time.Time) (*connection, error) {
 	connections := &s.server.primary.route.connections
 	request := claim{pool: s.pool, state: &s.state, preferred: s.primary.last, mayOpen: true}
@@ -165,6 +166,8 @@ func (s *session) acquirePrimary(deadline time.Time) (*connection, error) {
 		connections.releaseSlot(s.pool)
 		return nil, err
 	}
+	c.owner = s
+	c.state.setSettings(unique.Make(routerlink.Settings("")))
 	connections.adopt(c, s.pool, time.Now())
 	return c, nil
 }
@@ -197,6 +200,9 @@ func (s *session) discardHeld() {
 // leavePrimary follows the end of the session.
 func (s *session) leavePrimary() {
 	s.routing.LeavePrimary()
+	if c := s.primary.held; c != nil && s.span == nil {
+		c.closeIdle()
+	}
 	s.discardHeld()
 	s.server.primary.route.connections.closeIdle(func(c *connection) bool { return c.owner == s })
 }
