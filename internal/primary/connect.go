@@ -55,8 +55,8 @@ var sessionSettings = map[string]string{
 	"jit":                                 "off", // Compiling a catalog query can take seconds.
 }
 
-// keepaliveSettings make the server end a session whose client gave up during a network outage, and so never closed it.
-var keepaliveSettings = map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3"}
+// KeepaliveSettings make the server end a session whose client gave up during a network outage, and so never closed it.
+var KeepaliveSettings = map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3"}
 
 // Connect opens an ordinary connection to the host of dsn that is not in recovery. The session
 // has search_path pg_catalog, no timeouts, and the database's encoding as its client encoding.
@@ -95,7 +95,7 @@ func connectHost(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error)
 		statements += fmt.Sprintf("SET %s = '%s';", name, cmp.Or(config.RuntimeParams[name], value))
 		delete(config.RuntimeParams, name)
 	}
-	for name, value := range keepaliveSettings {
+	for name, value := range KeepaliveSettings {
 		statements += fmt.Sprintf("SET %s = %s;", name, value)
 	}
 	return connectWithoutTimeouts(ctx, config, statements, pgx.ConnectConfig)
@@ -126,7 +126,7 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	if logical {
 		config.RuntimeParams["replication"], connect = "database", ConnectLogical
 	}
-	maps.Copy(config.RuntimeParams, keepaliveSettings)
+	maps.Copy(config.RuntimeParams, KeepaliveSettings)
 	config.RuntimeParams["application_name"] = ReplicationApplicationName
 	config.RuntimeParams["wal_sender_timeout"] = fmt.Sprint(WALSenderTimeout.Milliseconds())
 	conn, err := connectToPrimary(ctx, config, connect)

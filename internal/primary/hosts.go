@@ -14,8 +14,8 @@ import (
 	"slipstream/internal/notify"
 )
 
-// connectStagger is the time after which the next host of a DSN is tried although the previous one has not failed.
-const connectStagger = 250 * time.Millisecond
+// ConnectStagger is the time after which the next host of a DSN is tried although the previous one has not failed.
+const ConnectStagger = 250 * time.Millisecond
 
 // hostProbeTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
 const hostProbeTimeout = time.Second
@@ -92,15 +92,15 @@ func hasPrimary[Conn connection](ctx context.Context, hosts []Host, connect func
 }
 
 // connectToFirst returns the first connection that opens, and its index in hosts. An unreachable host
-// delays it by connectStagger instead of the connection timeout.
+// delays it by ConnectStagger instead of the connection timeout.
 func connectToFirst[Conn connection](ctx context.Context, hosts []Host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, int, error) {
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(hosts)))
-	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger, func(ctx context.Context, index int) (Conn, error) {
+	conn, index, errs := notify.RunStaggered(ctx, len(hosts), ConnectStagger, func(ctx context.Context, index int) (Conn, error) {
 		conn, firstErr := connect(ctx, hosts[index].Config)
 		pendingCount.Add(-1)
 		// This host can become the primary while another one has not answered.
-		for firstErr != nil && pendingCount.Load() > 0 && notify.Sleep(ctx, connectStagger) {
+		for firstErr != nil && pendingCount.Load() > 0 && notify.Sleep(ctx, ConnectStagger) {
 			if conn, err := connect(ctx, hosts[index].Config); err == nil {
 				return conn, nil
 			}

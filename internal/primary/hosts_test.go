@@ -26,7 +26,7 @@ func TestConnectFindsAReturningPrimaryWhileAnotherHostIsSilent(t *testing.T) {
 		}
 		return err
 	})
-	time.Sleep(2 * connectStagger)
+	time.Sleep(2 * ConnectStagger)
 	testsupport.RequireNoError(t, server.Start(ctx))
 	testsupport.RequireNoError(t, group.Wait())
 }

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/rawsocket"
+	"slipstream/internal/tcpmonitor"
 )
 
 const (
@@ -68,7 +69,7 @@ func (s *server) dialReplica(ctx context.Context, r *replica, parameters map[str
 	if err := s.checkReplicaAddress(r.address); err != nil {
 		return nil, err
 	}
-	socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", r.address)
+	socket, err := tcpmonitor.Dial(ctx, "tcp", r.address)
 	if err != nil {
 		return nil, err
 	}

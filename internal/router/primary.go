@@ -3,18 +3,12 @@ package router
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
-	"slipstream/internal/primary"
 	"slipstream/internal/router/routing"
 )
 
@@ -23,9 +17,9 @@ const initialPrimaryPoolSize = 8
 
 // primaryServer is the primary, on whichever of its hosts that is, with the router's connections to it.
 type primaryServer struct {
-	hosts []primaryHost
-	// hostIndex is that of the latest successful login.
-	hostIndex atomic.Int64
+	hosts atomic.Pointer[[]primaryHost]
+	// address is that of the latest successful login.
+	address atomic.Pointer[string]
 	// route has the connections. No monitor probes it.
 	route         *replica
 	access        routing.PrimaryAccess
@@ -39,28 +33,16 @@ type primaryServer struct {
 	roleWrites sync.Map
 }
 
-// primaryHost is one way to reach a server. tlsConfig is nil for no encryption.
-type primaryHost struct {
-	network, address string
-	tlsConfig        *tls.Config
-}
-
 func newPrimaryServer(config Config) (*primaryServer, error) {
-	dsn := config.PrimaryDSN
-	if !strings.Contains(dsn, "://") && !strings.Contains(dsn, "=") {
-		dsn = "postgres://" + dsn
-	}
-	parsed, err := primary.ParseDSN(dsn)
+	hosts, err := parsePrimaryHosts(config.PrimaryDSN)
 	if err != nil {
-		return nil, fmt.Errorf("--primary: %w", err)
+		return nil, err
 	}
 	p := &primaryServer{route: newReplica(0, "the primary", cmp.Or(config.PrimaryPoolSize, initialPrimaryPoolSize))}
 	p.access.FallbackLimit, p.route.connections.isSticky = config.FallbackLimit, true
 	p.route.answering.Store(new(context.Background()))
-	for _, host := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {
-		network, address := pgconn.NetworkAddress(host.Host, host.Port)
-		p.hosts = append(p.hosts, primaryHost{network, address, host.TLSConfig})
-	}
+	p.hosts.Store(&hosts)
+	p.address.Store(&hosts[0].address)
 	return p, nil
 }
 
@@ -86,7 +68,7 @@ func (s *server) closeFormerPrimaries(ctx context.Context) error {
 }
 
 func (p *primaryServer) getStatus() *admin.PrimaryRouteStatus {
-	status := &admin.PrimaryRouteStatus{Address: p.hosts[p.hostIndex.Load()].address, Transactions: p.route.transactionCount.Load(),
+	status := &admin.PrimaryRouteStatus{Address: *p.address.Load(), Transactions: p.route.transactionCount.Load(),
 		FallbackReads: p.fallbackCount.Load()}
 	status.Connections, status.ActiveConnections, status.WaitingClients = p.route.connections.getCounts()
 	if failure := p.failure.Load(); failure != nil {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -10,8 +11,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
-	"fmt"
-	"net"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,78 +22,66 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
+	"slipstream/internal/primary"
+	"slipstream/internal/tcpmonitor"
 )
 
-// primaryDialTimeout bounds the wait for one host that does not answer, so that a login reaches the next one in time.
+// primaryDialTimeout bounds the wait for one host that does not answer, so that a request tries the other hosts again in time.
 const primaryDialTimeout = 2 * time.Second
 
-// primaryDialer notices within about 15 s that a host has vanished during a statement.
-var primaryDialer = net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
-
-// openPrimaryConnection logs in as the role of the pool's clients, on the first host that is the primary. It prefers to return a server's error.
-func (s *session) openPrimaryConnection() (*connection, error) {
-	p := s.server.primary
-	var failures []string
-	var refusal error
-	for offset, first := 0, int(p.hostIndex.Load()); offset < len(p.hosts); offset++ {
-		index := (first + offset) % len(p.hosts)
-		c, err := s.logInToHost(p.hosts[index])
+// logInToHost tries the host's TLS alternatives in order. It prefers to return the server's error.
+func (s *session) logInToHost(ctx context.Context, host primaryHost) (*connection, error) {
+	var failure error
+	for _, tlsConfig := range host.tlsConfigs {
+		dialCtx, cancel := context.WithTimeout(ctx, primaryDialTimeout)
+		socket, err := tcpmonitor.Dial(dialCtx, host.network, host.address)
+		if cancel(); err != nil {
+			return nil, cmp.Or(failure, err)
+		}
+		c := &connection{replica: s.server.primary.route, socket: socket, conn: socket, backend: &primaryBackend{host: host}}
+		stop := context.AfterFunc(ctx, c.close)
+		if err = s.logInToBackend(c, tlsConfig); !stop() {
+			err = errors.New("it has not completed the login in time")
+		}
 		if err == nil {
-			// With sslmode=prefer an address has two entries, and each login has to try the one with TLS first.
-			p.hostIndex.Store(int64(slices.IndexFunc(p.hosts, func(host primaryHost) bool { return host.address == p.hosts[index].address })))
-			s.server.metrics.openedConnections.Inc()
 			return c, nil
 		}
-		if response := convertError(err); refusal == nil && response != nil && !isConnectionLoss(response.Code) {
-			refusal = err
+		if c.close(); !isServerRefusal(failure) {
+			failure = err
 		}
-		failures = append(failures, fmt.Sprintf("%s: %v", p.hosts[index].address, err))
 	}
-	if refusal != nil {
-		return nil, refusal
-	}
-	failure := strings.Join(failures, "; ")
-	p.failure.Store(&failure)
-	return nil, errors.New(failure)
+	return nil, failure
 }
 
-func (s *session) logInToHost(host primaryHost) (_ *connection, err error) {
-	ctx, cancel := context.WithTimeout(s.server.stopped, primaryDialTimeout)
-	defer cancel()
-	socket, err := primaryDialer.DialContext(ctx, host.network, host.address)
-	if err != nil {
-		return nil, err
-	}
-	c := &connection{replica: s.server.primary.route, socket: socket, conn: socket, backend: &primaryBackend{host: host}}
-	defer func() {
-		if err != nil {
-			c.close()
-		}
-	}()
+func (s *session) logInToBackend(c *connection, tlsConfig *tls.Config) error {
+	socket := c.socket
 	_ = socket.SetDeadline(time.Now().Add(max(primaryDialTimeout, s.server.config.ConnectTimeout/2)))
-	if host.tlsConfig != nil {
+	if tlsConfig != nil {
 		if isAccepted, err := pgwire.RequestTLS(socket); err != nil {
-			return nil, err
+			return err
 		} else if !isAccepted {
-			return nil, errors.New("it does not accept TLS")
+			return errors.New("it does not accept TLS")
 		}
-		c.conn = tls.Client(socket, host.tlsConfig)
+		c.conn = tls.Client(socket, tlsConfig)
 	}
 	c.reader = pgwire.NewMessageReader(c.conn, replicaBufferSize)
-	if _, err := c.conn.Write(pgwire.EncodeStartup(s.pool.parameters)); err != nil {
-		return nil, err
+	// As startup parameters, the keepalives survive RESET ALL, and are no part of a session's exported settings.
+	parameters := maps.Clone(primary.KeepaliveSettings)
+	maps.Copy(parameters, s.pool.parameters)
+	if _, err := c.conn.Write(pgwire.EncodeStartup(parameters)); err != nil {
+		return err
 	}
 	if err := c.answerChallenges(s.pool.credentials); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := c.readLoginResponses(); err != nil {
-		return nil, err
+		return err
 	}
 	_ = socket.SetDeadline(time.Time{})
 	if c.parameters.get("in_hot_standby") == "on" {
-		return nil, errors.New("it is a standby")
+		return errors.New("it is a standby")
 	}
-	return c, s.identifyPrimary(c)
+	return s.identifyPrimary(c)
 }
 
 const identifySQL = `SELECT system_identifier, (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()),
