@@ -29,6 +29,8 @@ type loginPolicy struct {
 	ConnectionLimit *int64
 	// RefusesConnections is set if the database has ALLOW_CONNECTIONS false.
 	RefusesConnections bool
+	// DefaultIsolation is the role's default_transaction_isolation on the primary, or empty for the built-in one.
+	DefaultIsolation string
 	// IsSuperuser is set if the role is one on the primary.
 	IsSuperuser bool
 	// MockSaltKey derives the SCRAM salts of unknown roles. It is empty until a relay has been upgraded.

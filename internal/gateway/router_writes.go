@@ -27,6 +27,18 @@ func (s *session) needsPrimary() bool {
 	return s.router.hello.HasPrimary && s.hasError && slices.Contains(primaryErrorCodes, s.errorCode) && !s.router.awaitsTableCopy
 }
 
+// checkTransactionModes makes every explicit transaction of a router with a primary one that the client has declared READ ONLY.
+func (s *session) checkTransactionModes(next *statement.Statement) bool {
+	switch {
+	case !s.router.hello.HasPrimary:
+	case next.Kind == statement.Begin && !s.transaction.isExplicit && (!next.IsReadOnly || next.Serializable):
+		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot start a READ WRITE or SERIALIZABLE transaction on a replica"))
+	case next.NeedsPrimary():
+		s.fail(pgwire.NewError(pgerrcode.ActiveSQLTransaction, "cannot make a transaction on a replica READ WRITE or SERIALIZABLE"))
+	}
+	return !s.hasError
+}
+
 // checkPrimaryEffects refuses the statements outside a transaction that would succeed here, but with another result than on the primary.
 func (s *session) checkPrimaryEffects(query *statement.Statement, found statementEffects) bool {
 	switch {

@@ -369,6 +369,9 @@ func (e *exchange) checkResponses(isIdle bool) error {
 		}
 		return nil
 	}
+	if kind == routing.FaultPrimary && isIdle && e.session.routing.IsPinned() && e.lastError.getField('C') == pgerrcode.ReadOnlySQLTransaction {
+		return errPinnedToReplica
+	}
 	if action := e.session.decide(kind, routing.Attempt{Duration: time.Since(e.startedAt), NeedsPrimary: e.report.NeedsPrimary}); action != routing.ActionContinue {
 		return &fault{kind: kind, cause: e.lastError, action: action, isConnectionIdle: isIdle && !e.report.IsPinned}
 	}
@@ -440,5 +443,5 @@ func (e *exchange) takeGroup(message []byte, now time.Time) []byte {
 	s.routing.NoteReport(&e.report, now)
 	output := e.takeResponses(now)
 	s.routing.FinishGroup(message[len(message)-1])
-	return output
+	return s.controls.hideSplit(output, e.lastError != nil)
 }

@@ -86,6 +86,9 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		}
 		switch message[0] {
 		case 'Z':
+			if !isLatest { // The transaction has begun on a replica.
+				return e.finishGroup(message, false)
+			}
 			return errors.Join(stopCopy(), e.finishPrimaryGroup(message[len(message)-1]))
 		case 'E':
 			span.isSkipping = isExtended

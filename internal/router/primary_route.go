@@ -14,10 +14,17 @@ import (
 
 // routeRequest moves the span to the primary if its latest request belongs there.
 func (s *session) routeRequest() error {
+	s.acceptRepeatedBegin()
+	if s.primary != nil && s.routing.IsInReplicaTransaction() && s.classifyRequests(s.span.getRequest(len(s.span.requests)-1)).RequestsPrimaryMode {
+		s.routing.MoveTransactionToPrimary()
+	}
 	for s.routing.CanMoveToPrimary() {
 		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
 		s.span.readsNoData = found.Target == statement.TargetReplica && !found.NeedsSnapshot && len(s.span.requests) == 1 &&
 			s.span.requests[0].end == endReady
+		if found.NeedsSnapshot && found.UsesDefaultIsolation && s.isSerializableByDefault() {
+			found.Target = statement.TargetPrimary
+		}
 		if found.Target == statement.TargetPrimary && s.canPrepareOnReplica() {
 			found = statement.Routing{}
 		}
@@ -130,11 +137,12 @@ func getSourceText(source string) string {
 }
 
 func (s *session) getDialect() statement.Dialect {
-	if p := s.primary; p.dialectParameters != s.parameters {
-		p.dialectParameters, p.dialect = s.parameters, statement.Dialect{BackslashEscapes: s.parameters.get("standard_conforming_strings") == "off",
+	if s.dialectParameters != s.parameters {
+		s.dialectParameters = s.parameters
+		s.dialect = statement.Dialect{BackslashEscapes: s.parameters.get("standard_conforming_strings") == "off",
 			Encoding: statement.ParseEncoding(s.parameters.get("client_encoding"))}
 	}
-	return s.primary.dialect
+	return s.dialect
 }
 
 // hideStandby replaces the ParameterStatus messages from which a driver would conclude that it cannot write.

@@ -46,8 +46,7 @@ type primarySession struct {
 	awaitedWrite   routerlink.Point
 	awaitedWriteAt time.Time
 
-	dialect           statement.Dialect
-	dialectParameters parameterSet
+	loginIsolation string
 }
 
 // primaryBackend is the part of a connection that is to the primary.

@@ -185,25 +185,19 @@ func (s *session) endSpan() {
 // failGroup sends err, and ReadyForQuery once the client has ended the group.
 func (s *session) failGroup(err *pgwire.Error) error {
 	isComplete := s.span.requests[len(s.span.requests)-1].end == endReady
+	s.noteRefusedControls()
 	s.endSpan()
 	output := err.AppendResponse(nil, "ERROR")
 	if !isComplete {
 		if _, err := s.client.Write(output); err != nil {
 			return err
 		}
+		if err := s.skipMessagesThrough('S'); err != nil {
+			return err
+		}
 		output = nil
 	}
-	for !isComplete {
-		s.releaseMessageMemory()
-		messageType, size, err := s.peekMessage()
-		if err == nil {
-			_, err = s.readMessage(size)
-		}
-		if err != nil || messageType == 'X' {
-			return errors.Join(err, errClientLeft)
-		}
-		isComplete = messageType == 'S'
-	}
-	_, writeErr := s.client.Write(pgwire.AppendMessage(output, 'Z', string(s.routing.FinishFailedGroup())))
+	output = pgwire.AppendMessage(output, 'Z', string(s.routing.FinishFailedGroup()))
+	_, writeErr := s.client.Write(s.controls.hideSplit(output, true))
 	return writeErr
 }

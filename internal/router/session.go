@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/router/routing"
 )
@@ -54,7 +55,11 @@ type session struct {
 	// outageStaleness is the value of outageParameter that the client has received.
 	outageStaleness time.Duration
 	// span is nil while the session is idle.
-	span *span
+	span     *span
+	controls transactionControls
+	// dialect is that of dialectParameters.
+	dialect           statement.Dialect
+	dialectParameters parameterSet
 
 	// isCanceled is set from a cancel request to the next group.
 	isCanceled atomic.Bool
@@ -85,6 +90,9 @@ func (s *session) relayRequests() error {
 		if err == nil {
 			err = s.serveRequest()
 		}
+		if err == nil {
+			err = s.finishSplit()
+		}
 		if s.releaseMessageMemory(); err != nil {
 			return err
 		}
@@ -110,6 +118,8 @@ func (s *session) readRequest() error {
 			_, err := s.readMessage(size)
 			s.releaseMessageBudget()
 			return cmp.Or(err, errCopyDataSkipped)
+		case s.splitBeforeMessage(messageType, requestSize == 0):
+			return nil
 		case requestSize == 0:
 			s.beginRequest()
 		case requestSize+size > maxRequestSize, messageType == 'Q' || messageType == 'F': // After an error the gateway skips these two.
@@ -120,7 +130,8 @@ func (s *session) readRequest() error {
 		if err != nil {
 			return err
 		}
-		s.span.addMessage(message)
+		s.noteControl(message)
+		s.span.addMessage(s.splitQuery(message))
 		switch requestSize += size; {
 		case messageType == 'H':
 			s.span.finishRequest(endFlush)

@@ -110,7 +110,7 @@ func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statemen
 	case s.current.isSymbol('&'): // A U&"..." name could hide any setting.
 		return s.refuseSyntax()
 	case IsTransactionMode(assignment.Name.Value):
-		return Statement{Kind: SetTransactionMode, Tag: tag, Serializable: LowerASCII(assignment.Value.Value) == "serializable"}
+		return Statement{Kind: SetTransactionMode, Tag: tag, Modes: getAssignedModes(assignment)}
 	default:
 		return Statement{Kind: Setting, TakesNoSnapshot: true, Assignments: []Assignment{assignment}}
 	}

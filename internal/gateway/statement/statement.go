@@ -99,8 +99,8 @@ type Statement struct {
 
 	// Chain is set by AND CHAIN.
 	Chain bool
-	// Serializable is set when that isolation level is requested.
-	Serializable bool
+	// Modes are those of Begin or SetTransactionMode.
+	Modes
 	// Name is the snapshot of ImportSnapshot, the prepared statement of PREPARE, EXECUTE or DEALLOCATE,
 	// or the cursor of DECLARE, FETCH or MOVE. It is empty if unknown.
 	Name           string
@@ -338,12 +338,16 @@ func (s *Scanner) classifyModes(statement Statement) Statement {
 	for needsMode := false; needsMode || !s.current.endsStatement(); needsMode = s.acceptSymbol(',') {
 		switch {
 		case s.acceptWords("isolation", "level", "serializable"):
-			statement.Serializable = true
+			statement.HasIsolationLevel, statement.Serializable = true, true
 		case s.acceptWords("isolation", "level", "repeatable", "read"),
 			s.acceptWords("isolation", "level", "read", "committed"),
-			s.acceptWords("isolation", "level", "read", "uncommitted"),
-			s.acceptWords("read", "only"), s.acceptWords("read", "write"),
-			s.acceptWords("deferrable"), s.acceptWords("not", "deferrable"):
+			s.acceptWords("isolation", "level", "read", "uncommitted"):
+			statement.HasIsolationLevel, statement.Serializable = true, false
+		case s.acceptWords("read", "only"):
+			statement.IsReadOnly, statement.IsReadWrite = true, false
+		case s.acceptWords("read", "write"):
+			statement.IsReadOnly, statement.IsReadWrite = false, true
+		case s.acceptWords("deferrable"), s.acceptWords("not", "deferrable"):
 		default:
 			return s.refuseSyntax()
 		}

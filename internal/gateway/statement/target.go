@@ -27,6 +27,12 @@ type Routing struct {
 	ResetsSession bool
 	// BeginsTransaction is set by BEGIN and START TRANSACTION.
 	BeginsTransaction bool
+	// RequestsPrimaryMode is set by a statement that makes its transaction READ WRITE or SERIALIZABLE.
+	RequestsPrimaryMode bool
+	// UsesDefaultIsolation is set if a query can run outside a block whose BEGIN states an isolation level.
+	UsesDefaultIsolation bool
+	// isInStatedIsolation is set from such a BEGIN to the end of its block.
+	isInStatedIsolation bool
 	// ReadsSequenceState is set by currval and lastval.
 	ReadsSequenceState bool
 }
@@ -53,6 +59,7 @@ func (r *Routing) Add(sql string, dialect Dialect) {
 		if !first.isWord("select") {
 			target = r.classifyCommand(s)
 		}
+		r.UsesDefaultIsolation = r.UsesDefaultIsolation || first.isWord("select") && !r.isInStatedIsolation
 		for previous := (token{}); !s.current.endsStatement(); {
 			name := s.current
 			s.advance()
@@ -75,26 +82,43 @@ func (r *Routing) classifyCommand(s Scanner) Target {
 	start := s
 	command := s.classify()
 	r.NeedsSnapshot = r.NeedsSnapshot || command.Kind == Query || command.Kind == Begin
+	r.noteModes(&command)
 	switch {
 	case command.Kind == Refused, command.Command == CommandDo, start.current.isWord("call"), command.HeldCursor != "":
 		return TargetPrimary
 	case command.Kind == Begin:
 		r.BeginsTransaction = true
-		target := TargetPrimary
-		for ; !start.current.endsStatement(); start.advance() {
-			if lookahead := start; lookahead.acceptWords("read", "only") {
-				target = TargetReplica
-			} else if lookahead.acceptWords("read", "write") {
-				target = TargetPrimary
-			}
+		if !command.IsReadOnly || command.Serializable {
+			return TargetPrimary
 		}
-		return target
+	case command.NeedsPrimary(), command.Kind == Setting && strings.Contains(LowerASCII(start.skipStatementText()), "serializable"):
+		return TargetPrimary // A later transaction of the same request would have that default level.
 	case start.current.isWord("discard"), command.DeallocatesAll:
 		r.ResetsSession = true
 	case command.Command == CommandPrepare, command.Command == CommandExecute, start.current.isWord("deallocate"):
 		r.StatementNames = append(r.StatementNames, command.Name)
 	}
 	return TargetReplica
+}
+
+func (r *Routing) noteModes(command *Statement) {
+	r.RequestsPrimaryMode = r.RequestsPrimaryMode || command.NeedsPrimary()
+	switch command.Kind {
+	case Begin:
+		r.isInStatedIsolation = command.HasIsolationLevel
+		r.UsesDefaultIsolation = r.UsesDefaultIsolation || !command.HasIsolationLevel
+	case Commit, Rollback:
+		r.isInStatedIsolation = r.isInStatedIsolation && command.Chain
+	case Query:
+		r.UsesDefaultIsolation = r.UsesDefaultIsolation || !r.isInStatedIsolation
+	}
+}
+
+// skipStatementText returns the text from the current token to the end of its statement.
+func (s *Scanner) skipStatementText() string {
+	offset := s.current.offset
+	s.skipStatement()
+	return s.input[offset:s.current.offset]
 }
 
 func (r *Routing) classifyName(previous, name, next token, isShown bool) Target {

@@ -10,10 +10,11 @@ import (
 func TestRoutingTargets(t *testing.T) {
 	for expected, queries := range map[Target][]string{
 		TargetReplica: {"", "SELECT 'update', t.delete FROM t", "SELECT pg_sleep(1), pg_catalog.now(), '0/0'::pg_lsn",
-			"BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY; TABLE t; COMMIT", "SET a.b = 1; SHOW timezone", "COPY t TO STDOUT"},
+			"BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; TABLE t; COMMIT", "SET a.b = 1; SHOW timezone", "COPY t TO STDOUT"},
 		TargetCatalog: {"SELECT 1 FROM pg_catalog.pg_class c", "TABLE information_schema.tables", "SHOW TRANSACTION ISOLATION LEVEL",
 			"SELECT current_setting('transaction_read_only')"},
-		TargetPrimary: {"BEGIN", "START TRANSACTION READ ONLY, READ WRITE", "SELECT 1; /* c */ delete FROM t", "SELECT * FROM t FOR UPDATE",
+		TargetPrimary: {"BEGIN", "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY", "SET TRANSACTION READ WRITE", "SET transaction_read_only = off",
+			"START TRANSACTION READ ONLY, READ WRITE", "SELECT 1; /* c */ delete FROM t", "SELECT * FROM t FOR UPDATE",
 			"WITH a AS (INSERT INTO t DEFAULT VALUES) SELECT", "SELECT pg_catalog.NEXTVAL('s')", "COPY t FROM STDIN", "CALL p()",
 			"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "LISTEN a", "PREPARE p AS UPDATE t SET a = 1"},
 	} {
@@ -69,6 +70,9 @@ func FuzzRouting(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sql string) {
 		var routing Routing
 		routing.Add(sql, Dialect{})
+		for _, nextOffset := range ListControls(sql, Dialect{}) {
+			GetControl(sql[nextOffset:], Dialect{})
+		}
 		(&SessionEffects{}).AddStatements(sql, Dialect{})
 		(&SessionEffects{}).AddCode(sql)
 		for s := NewScanner(sql, Dialect{}); s.HasNext(); {

@@ -91,6 +91,8 @@ type Grant struct {
 	DefaultsHash string `json:"defaults_hash"`
 	// HostRulesHash differs between two logins if the host rules do, or the authentication methods that those have selected.
 	HostRulesHash string `json:"host_rules_hash"`
+	// DefaultIsolation is the role's default_transaction_isolation on the primary, or empty for the built-in one.
+	DefaultIsolation string `json:"default_isolation,omitempty"`
 	// HasLoginTriggers is set if a connection's state can depend on its login, so that clients must not share it.
 	HasLoginTriggers bool `json:"has_login_triggers,omitempty"`
 }

@@ -85,7 +85,8 @@ BEGIN
             WHEN configured IS NOT NULL THEN coalesce(boot_val, 'Default') END -- timezone_abbreviations has no boot_val.
         FROM (SELECT *, sources ->> name NOT IN ('default', 'environment variable', 'configuration file', 'command line') AS is_hidden FROM pg_settings) s
         FULL JOIN jsonb_each_text(configured) ON key = lower(name)
-        WHERE slipstream.is_followed_server_setting(coalesce(name, key), context, category)
+        -- No store follows the default isolation level, but routers need it.
+        WHERE (slipstream.is_followed_server_setting(coalesce(name, key), context, category) OR name = 'default_transaction_isolation')
           AND (slipstream.is_result_setting(name) OR CASE WHEN NOT is_hidden THEN sources ->> name <> 'default' ELSE key IS NOT NULL END)
     ) followed(key, server_value));
 END $$;
