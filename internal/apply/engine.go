@@ -136,7 +136,7 @@ type Engine struct {
 	mutex sync.Mutex
 	// dispatcherWake signals that the inbox has room, and interruptDone that a runningTask is no longer being interrupted.
 	leaderWake, dispatcherWake, interruptDone sync.Cond
-	stopped                                   bool
+	stopped, isRecovered                      bool
 	inbox                                     inbox
 	requests                                  []*request
 	// Only the leader changes shared.Catalog and shared.Committed, so it reads them without the mutex.

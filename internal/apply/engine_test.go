@@ -138,8 +138,15 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 		if seed%3 != 0 {
 			records = listRecordsWithFailovers(t, random, primary.records, start.Position)
 		}
-		engine := New(Config{
+		var engine *Engine
+		engine = New(Config{
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
+			SetUpStore: func(context.Context) error {
+				if committed := engine.GetCommitted(); start.Pending != nil && committed >= start.Position {
+					t.Errorf("GetCommitted returned %s before recovery has applied the pending changes of %s", committed, start.Position)
+				}
+				return nil
+			},
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(6), ParallelChanges: 1 << random.IntN(7),
 			SegmentChanges: random.Uint64N(2) << random.IntN(5), KeepForeignSessions: random.IntN(8) == 0,
 			SegmentInterval: time.Duration(random.IntN(3)) * 30 * time.Millisecond,

@@ -118,6 +118,7 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 		return fmt.Errorf("%s: %w", description, err)
 	}
 	e.runLocked(func() {
+		e.isRecovered = true
 		e.shared.Catalog, e.queues = catalog, cmp.Or(previous.queues, e.queues)
 		previous.streams = slices.DeleteFunc(previous.streams, func(ended *stream.Stream) bool {
 			isKept := slices.Contains(kept, ended.ListSegmentIDs()[0])

@@ -83,9 +83,24 @@ func (e *Engine) GetStatus() Status {
 }
 
 // GetCommitted returns the position through which the store has all commits whole. During a deferral it is behind that of the published snapshot.
+// It is 0 until recovery has applied the pending and the deferred changes, whose first position is unknown before.
 func (e *Engine) GetCommitted() change.Position {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if !e.isRecovered {
+		return 0
+	}
+	return e.getRetryPosition()
+}
+
+// GetRetryPosition identifies the work at which Run has failed: it is equal after two failures at the same commit.
+func (e *Engine) GetRetryPosition() change.Position {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.getRetryPosition()
+}
+
+func (e *Engine) getRetryPosition() change.Position {
 	if e.deferredQueue != nil {
 		return e.deferredQueue.completePosition
 	}

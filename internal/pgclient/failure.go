@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/postgres"
@@ -24,12 +25,20 @@ func DescribeFailure(err error) string {
 	if !ok || postgres.IsCatalogRace(serverError.Code, serverError.Message) {
 		return ""
 	}
+	if IsShortValue(serverError) {
+		return serverError.Message
+	}
 	for _, prefix := range []string{"08", "25", "40", "53", "55P03", "57", "58030", "XX001", "XX002"} {
 		if strings.HasPrefix(serverError.Code, prefix) {
 			return ""
 		}
 	}
 	return serverError.Message
+}
+
+// IsShortValue reports whether a receive function has got too few bytes. That is the only error of class 08 that leaves the connection intact.
+func IsShortValue(serverError *pgconn.PgError) bool {
+	return serverError.Code == pgerrcode.ProtocolViolation && serverError.SeverityUnlocalized == "ERROR" && serverError.File == "pqformat.c"
 }
 
 // IsDefinitionFailure reports whether the store has rejected a statement for a reason that another attempt would have too.

@@ -154,7 +154,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	})
 	group.Go(func() (err error) {
 		s.handover, err = engine.RunWithHandover(ctx, s.handover)
-		s.rejectedRow.recordPosition(engine.GetCommitted())
+		s.rejectedRow.recordPosition(engine.GetRetryPosition())
 		if errors.As(err, &setUpError{}) && errors.Is(err, watchdog.ErrStalled) && !errors.Is(err, watchdog.ErrHung) {
 			s.handover.Close() // Only its prepared work holds locks during the set-up.
 		}
@@ -255,6 +255,9 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 	}
 	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
+		if committed == 0 { // The engine is recovering the store.
+			return nil
+		}
 		var catchUpStart change.Position
 		if err := s.guardFlush(ctx, conn, func(ctx context.Context) (err error) {
 			if catchUpStart, err = tablesync.FindOldestPosition(ctx, conn, committed); err != nil {

@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/migration"
@@ -190,6 +191,7 @@ func (s *supervisor) startClone(ctx context.Context, receiver *clone.Receiver, s
 	if err := s.placeClone(ctx, receiver.GetFilesPath()); err != nil {
 		return result, s.classifyCloneError(ctx, err)
 	}
+	shortPaths := receiver.ListShortRelations(s.server.DataDirectory()) // Recovery can extend a short file.
 	// checkZeroPages reads the files of indexes.
 	if err := s.server.OverrideSettings(map[string]string{"autovacuum": "off"}); err != nil {
 		return result, err
@@ -210,6 +212,9 @@ func (s *supervisor) startClone(ctx context.Context, receiver *clone.Receiver, s
 	})
 	if err == nil {
 		err = s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
+			if err := s.checkShortRelations(ctx, conn, shortPaths); err != nil {
+				return err
+			}
 			libraries, err := schema.ReadUsedLibraries(ctx, conn)
 			if err != nil {
 				return err
@@ -247,4 +252,15 @@ func (s *supervisor) placeClone(ctx context.Context, filesPath string) error {
 	}
 	crashpoint.Pass(crashpoint.AfterCloneMove)
 	return nil
+}
+
+// checkShortRelations returns errCloneLost if the recovered clone has a relation at one of paths. The next transfer sends only its blocks.
+func (s *supervisor) checkShortRelations(ctx context.Context, conn *pgx.Conn, paths []string) error {
+	names, err := pgclient.QueryRows(ctx, conn, pgx.RowTo[string],
+		"SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'p' AND pg_relation_filepath(oid) = ANY ($1)", paths)
+	if len(names) == 0 {
+		return err
+	}
+	s.logger.Warn("the clone is fetched again, because files have become shorter since their transfer", "relations", names)
+	return errCloneLost
 }

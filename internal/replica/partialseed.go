@@ -64,6 +64,10 @@ func (s *supervisor) startPartialStore(ctx context.Context) (*partialSeed, error
 		s.logger.Warn("the interrupted seed cannot be resumed", "reason", "--include-table or --exclude-table has changed")
 		return nil, s.discardPartialSeed()
 	}
+	if partial.IsFromPeer() && s.mustSeedFromPrimary() {
+		s.logger.Warn("the interrupted seed cannot be resumed", "reason", "it has rows or definitions of a peer, and this seed must read the primary")
+		return nil, s.discardPartialSeed()
+	}
 	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
 		return nil, err
 	}

@@ -158,6 +158,10 @@ func (s *supervisor) fillStore(ctx context.Context, partial *partialSeed, result
 }
 
 func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
+	// This records the sizes of the files, so a complete store never lacks them.
+	if err := s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
+		return err
+	}
 	if err := s.medium.SaveSeed(ctx, result.Database, result.History, result.Position); err != nil {
 		return err
 	}

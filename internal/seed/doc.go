@@ -20,6 +20,10 @@
 //     their lengths. No page within those lengths is written again, and restoreFiles removes the others before any is read.
 //     No write through the WAL touches such a table before the commit of a record without lengths.
 //
+// None of that is taken on trust. Each later snapshot must have the store's columns and types (columntypes.go). A repair gives up at a
+// truncation and at any request to copy the table, which apply need not see in its own relay's log. A resumed table must have as many rows
+// as its source (rowcount.go), and a completed one the files that its record names (filesizes.go).
+//
 // # Between the tables of a seed
 //
 // The first snapshot supplies the definitions, and its position is the store's.

@@ -124,6 +124,7 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 	group, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		group.Go(func() error {
+			defer l.recorder.addResized(table.ID)
 			if err := pool.execute(indexCtx, statement); !pgclient.IsDefinitionFailure(err) {
 				return err
 			}

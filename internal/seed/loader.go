@@ -96,6 +96,8 @@ type tableLoad struct {
 	valueRefusal atomic.Pointer[string]
 	// fieldSum is the total of the fieldHashers of those ranges.
 	fieldSum atomic.Uint64
+	// sourceRowCount is set by countSourceRows.
+	sourceRowCount *int64
 	// frozen is nil if each range commits by itself.
 	frozen *heap.Writer
 	// needsRetry is set if the copy has to start again, and hasRejectedRange if the reason is a row that needs copyRange's special treatment.
@@ -290,7 +292,7 @@ func (l *loader) describeTables(ctx context.Context, tables []tablestate.Table) 
 	for index, load := range loads {
 		described[index] = load.Table
 	}
-	// An empty table is not read, so this is the only check that it was not truncated after the snapshot.
+	// An empty table of the primary is not read, so this is the only check that it was not truncated after the snapshot.
 	return loads, l.snapshot.VisitChangedTables(ctx, described, func(index int) { loads[index].isChanged.Store(true) })
 }
 
@@ -298,7 +300,7 @@ func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table t
 	load = &tableLoad{sourceName: l.source.name}
 	load.Table, err = reader.Describe(ctx, table, l.config.RangeBytes)
 	isReplaced := l.source.tableOIDs != nil && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.source.tableOIDs[table.ID])
-	if isReplaced || errors.Is(err, scan.ErrTableChanged) || l.isLaterSnapshot && (pgclient.IsRowFailure(err) || err == nil && load.HasOtherColumns) {
+	if isReplaced || errors.Is(err, scan.ErrTableChanged) || l.isLaterSnapshot && pgclient.IsRowFailure(err) {
 		load.Table, err = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}, nil
 		load.isChanged.Store(true)
 	} else if err == nil {
@@ -320,6 +322,9 @@ func (l *loader) prepareTables(ctx context.Context, tables []tablestate.Table) (
 	}
 	defer primary.Close(store)
 
+	if err := l.compareColumns(ctx, store, loads); err != nil {
+		return nil, err
+	}
 	earlier, err := l.loadEarlierWork(ctx, store, listIDs(tables))
 	if err != nil {
 		return nil, err
@@ -445,7 +450,10 @@ func (l *loader) finishCopy(ctx context.Context, reader *scan.Reader, store *pgx
 	}
 	table.hasDeferredChecks = l.canDeferChecks(table)
 	if err := l.runUnlessChanged(table, func() error {
-		if err := l.refuseChangedValue(ctx, store, table); err != nil || table.hasDeferredChecks {
+		if err := l.refuseChangedValue(ctx, store, table); err != nil {
+			return err
+		}
+		if err := l.countSourceRows(ctx, reader, table); err != nil || table.hasDeferredChecks {
 			return err
 		}
 		return l.completeRows(ctx, store, table)
@@ -523,7 +531,9 @@ func (l *loader) writeRange(ctx context.Context, reader *scan.Reader, store *pgx
 // copyRange refuses a table that has a value which cannot be transferred, so that the other tables can be.
 func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
 	table := task.table.Table
-	if table.Statistics.HeapBytes == 0 || task.blocks == emptyRange || task.table.needsRetry.Load() {
+	// A peer shows its present catalog only once it has published it. Until then, only a read reveals that it has truncated the table.
+	isEmpty := table.Statistics.HeapBytes == 0 && l.isFromPrimary
+	if isEmpty || task.blocks == emptyRange || task.table.needsRetry.Load() {
 		return nil
 	}
 	err := l.writeRange(ctx, reader, store, task, func(target copyTarget) (uint64, error) { return l.copyRangeByRow(ctx, reader, target, task, true) })

@@ -99,6 +99,9 @@ func (l *loader) completeRows(ctx context.Context, store *pgx.Conn, table *table
 	if err := l.mergeSideTables(ctx, store, table); err != nil {
 		return err
 	}
+	if err := l.checkRowCount(ctx, store, table); err != nil {
+		return err
+	}
 	return l.checkGeneratedValues(ctx, store, table)
 }
 

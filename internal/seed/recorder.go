@@ -36,6 +36,8 @@ type recorder struct {
 
 	mutex   sync.Mutex
 	pending map[change.TableID]copyRecord
+	// resized are the tables whose files have changed since the last flush.
+	resized []change.TableID
 	// pieceEnds has a buffer of one. It wakes run, so that a piece does not wait for a further interval.
 	pieceEnds chan struct{}
 }
@@ -60,6 +62,16 @@ func (r *recorder) add(record copyRecord) {
 	if r.pending[record.Table] = record; record.isSynchronous {
 		notify.Wake(r.pieceEnds)
 	}
+}
+
+// addResized follows an index build. It does nothing for a nil recorder.
+func (r *recorder) addResized(table change.TableID) {
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.resized = append(r.resized, table)
 }
 
 // run returns when isFinished is closed.
@@ -112,10 +124,10 @@ func (r *recorder) flush(ctx context.Context) error {
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
 	r.mutex.Lock()
-	records := r.pending
-	r.pending = map[change.TableID]copyRecord{}
+	records, resized := r.pending, r.resized
+	r.pending, r.resized = map[change.TableID]copyRecord{}, nil
 	r.mutex.Unlock()
-	if len(records) == 0 && r.isSaved {
+	if len(records)+len(resized) == 0 && r.isSaved {
 		return nil
 	}
 	if err := r.checkTypes(ctx, false); err != nil {
@@ -127,7 +139,9 @@ func (r *recorder) flush(ctx context.Context) error {
 		for _, record := range records {
 			record.queueSave(&batch)
 			isSynchronous = isSynchronous || record.isSynchronous
+			resized = append(resized, record.Table)
 		}
+		batch.Queue(saveFileSizesSQL, resized)
 		if isSynchronous {
 			batch.Queue("SET LOCAL synchronous_commit = on")
 		}

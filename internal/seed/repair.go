@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/rangeset"
 	"slipstream/internal/scheduling"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/sqltext"
@@ -208,9 +209,13 @@ type keyEncoder struct {
 }
 
 func (e *keyEncoder) addChange(c *change.Change) (err error) {
-	// A truncation that precedes the snapshot has changed the source's file.
-	if c.ChangesCatalog() || c.Table != e.table.ID {
+	switch {
+	case c.Op == change.OpSchema && description.RequestsCopy(c.Payload, []change.TableID{e.table.ID}):
+		return fmt.Errorf("%w: the log has a request to copy it", errUnrepairable)
+	case c.Op == change.OpSchema || c.Table != e.table.ID:
 		return nil
+	case c.Op == change.OpTruncate: // A peer can apply it without a new file.
+		return fmt.Errorf("%w: it has been truncated", errUnrepairable)
 	}
 	if c = e.projection.Apply(c); e.table.repairKey == nil {
 		return fmt.Errorf("%w: it has been written, and has no key of a supported type", errUnrepairable)

@@ -133,7 +133,7 @@ func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *table
 			}
 			table.repairKey = nil // Another snapshot could have the same result.
 		} else if hasRows {
-			err = fmt.Errorf("its rows are from other files of the %s", record.Source)
+			err = fmt.Errorf("its rows are from other files, or from another copy, of the %s", record.Source)
 		}
 		if err != nil {
 			l.config.Logger.Warn("the copy of a table starts again", "table", table.FormatName(), "reason", err)

@@ -101,7 +101,7 @@ type Result struct {
 	// DescriptionEnd is the first position that may be published. It is not before the result of schema.ReadDescriptionEnd, which is 0
 	// for a peer, whose gateway refuses to deparse a later definition. It follows each result of ListJoinPositions.
 	DescriptionEnd change.Position
-	// IsFromPeer is set if a peer has supplied the first or the latest snapshot.
+	// IsFromPeer is set if a peer has supplied any snapshot.
 	IsFromPeer bool
 }
 
@@ -119,7 +119,12 @@ type State struct {
 	ExtensionTables []change.TableID                       `json:"extension_tables"`
 	// PeerFailureCount is the number of peers' snapshots that have failed.
 	PeerFailureCount int `json:"peer_failure_count"`
+	// HasPeerSnapshot is set once a peer has supplied a snapshot. Release 4bb018a has only the CommitTime of the first.
+	HasPeerSnapshot bool `json:"has_peer_snapshot"`
 }
+
+// IsFromPeer reports whether the store can have definitions or rows of a peer.
+func (s State) IsFromPeer() bool { return s.CommitTime != 0 || s.HasPeerSnapshot }
 
 // PeerError is a failure of a resumable seed that was reading a peer. The caller increments State.PeerFailureCount.
 type PeerError struct{ error }
@@ -148,7 +153,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			if err := migration.MigrateStore(ctx, store); err != nil {
 				return err
 			}
-			return restoreFiles(ctx, store, config.DataDirectory)
+			if err := restoreFiles(ctx, store, config.DataDirectory); err != nil {
+				return err
+			}
+			return repairShortFiles(ctx, store, config.Logger)
 		}); err != nil {
 			return Result{}, err
 		}
@@ -161,7 +169,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		result, err := s.seedFrom(ctx, opened, primaryFailureCount < maxRefusalCheckCount)
 		switch isFromPeer := s.source != nil && s.source.name != primarySourceName; {
 		case err == nil || ctx.Err() != nil:
-			result.IsFromPeer = isFromPeer || result.CommitTime != 0
+			result.IsFromPeer = isFromPeer || s.state.IsFromPeer()
 			return result, err
 		case s.isResumable && isFromPeer:
 			return result, PeerError{err}
@@ -364,6 +372,9 @@ func (s *seeder) newLoader() *loader {
 		pieceEnds: make(chan struct{}, 1),
 		saveState: func(ctx context.Context, snapshot *scan.Snapshot) error {
 			s.state.History, s.state.LatestPosition, s.isResumable = snapshot.History, snapshot.Position, true
+			if isPeer := snapshot.PrimaryStartTime.IsZero(); isPeer {
+				s.state.HasPeerSnapshot = true
+			}
 			return s.config.SaveState(ctx, s.state)
 		},
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres"
 )
 
@@ -40,7 +41,9 @@ func IsPermanent(err error) bool {
 		return errors.Is(err, rowset.ErrMismatch) || errors.Is(err, ErrDamaged)
 	}
 	switch serverErr.Code[:2] {
-	case "08", "40", "53", "57": // Connection, rollback, resources, intervention.
+	case "08": // Connection.
+		return pgclient.IsShortValue(serverErr)
+	case "40", "53", "57": // Rollback, resources, intervention.
 		return false
 	case "XX":
 		return !postgres.IsCatalogRace(serverErr.Code, serverErr.Message)

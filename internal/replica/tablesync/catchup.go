@@ -89,7 +89,8 @@ func (s *Synchronizer) applyUntilHandover(ctx context.Context, guard *definition
 	defer auxiliary.Close()
 	subscription := relay.Subscribe(s.node.NewRelayConfig(), begun.History, begun.Position)
 	defer subscription.Close()
-	source, start := &backlogLog{Log: subscription, position: begun.Position}, commit.Decision{History: begun.History, Position: begun.Position}
+	checkedLog := copyRequestCheckingLog{subscription, config.AuxiliaryTables}
+	source, start := &backlogLog{Log: checkedLog, position: begun.Position}, commit.Decision{History: begun.History, Position: begun.Position}
 	if begun.HasBacklog() {
 		blocks := begun.ListBlocks(transaction)
 		nulls, err := findTransientNulls(ctx, guard.conn, guard.tables, blocks)
@@ -107,7 +108,7 @@ func (s *Synchronizer) applyUntilHandover(ctx context.Context, guard *definition
 	var running sync.WaitGroup
 	running.Go(func() {
 		stopEngine(apply.New(apply.Config{
-			Store: auxiliary, Log: refreshCheckingLog{log, config.AuxiliaryTables}, Publisher: log, Start: start, KeepForeignSessions: true, HasNoUndoRecords: true,
+			Store: auxiliary, Log: log, Publisher: log, Start: start, KeepForeignSessions: true, HasNoUndoRecords: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
 			SpillDirectory: s.config.SpillDirectory, Logger: s.config.Logger.With("catching_up", tablestate.FormatNames(guard.tables)),
 		}).Run(engineCtx))

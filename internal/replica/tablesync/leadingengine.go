@@ -16,6 +16,8 @@ type leadingEngine struct {
 	mutex    sync.Mutex
 	engine   *apply.Engine
 	replaced notify.Signal
+	// committed is the latest result of GetCommitted. It stands while an engine recovers the store.
+	committed change.Position
 }
 
 func (l *leadingEngine) setEngine(engine *apply.Engine) {
@@ -38,7 +40,21 @@ func (l *leadingEngine) waitForSuccessor(ctx context.Context, previous *apply.En
 func (l *leadingEngine) GetCommitted() change.Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.engine.GetCommitted()
+	l.committed = max(l.committed, l.engine.GetCommitted())
+	return l.committed
+}
+
+// waitUntilRecovered returns once an engine has applied all that the store had decided before this process used it.
+func (l *leadingEngine) waitUntilRecovered(ctx context.Context) error {
+	if _, err := l.waitForSuccessor(ctx, nil); err != nil {
+		return err
+	}
+	for l.GetCommitted() == 0 {
+		if !notify.Sleep(ctx, positionPollPeriod) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // runBetweenCommits calls run at most once, on the first engine that gets to it.

@@ -167,7 +167,7 @@ func (s *Synchronizer) isClaimed(table tablestate.Table) bool {
 
 // Run copies tables and applies backlogs until ctx ends, or until a failure needsApplyRestart.
 func (s *Synchronizer) Run(ctx context.Context) error {
-	if _, err := s.leader.waitForSuccessor(ctx, nil); err != nil {
+	if err := s.leader.waitUntilRecovered(ctx); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -3,6 +3,7 @@ package description
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"slipstream/internal/change"
 )
@@ -10,31 +11,13 @@ import (
 // IsConcurrentRefresh reports whether a Payload says only that REFRESH MATERIALIZED VIEW CONCURRENTLY has changed rows.
 // Replicas then copy the view, so a source that has logged those changes omits it.
 func IsConcurrentRefresh(encoded []byte) bool {
-	_, isComplete := ListConcurrentRefreshes(encoded)
-	return isComplete
-}
-
-// ListConcurrentRefreshes returns the views whose concurrent refresh a Payload reports. isComplete is set if it has such entries and no other.
-func ListConcurrentRefreshes(encoded []byte) (views []change.TableID, isComplete bool) {
 	// This is how PostgreSQL formats jsonb.
 	if !bytes.Contains(encoded, []byte(`"isConcurrentRefresh": true`)) {
-		return nil, false
+		return false
 	}
-	var parsed struct {
-		Entries []struct {
-			OID                 change.TableID
-			IsConcurrentRefresh bool
-		}
-	}
-	if DecodeJSON(encoded, &parsed) != nil {
-		return nil, false // Apply reports the error.
-	}
-	for _, e := range parsed.Entries {
-		if e.IsConcurrentRefresh {
-			views = append(views, e.OID)
-		}
-	}
-	return views, len(views) == len(parsed.Entries)
+	type entry struct{ IsConcurrentRefresh bool }
+	var parsed struct{ Entries []entry }
+	return DecodeJSON(encoded, &parsed) == nil && !slices.Contains(parsed.Entries, entry{}) // Apply reports an error.
 }
 
 // EncodeRefresh returns the Payload that makes replicas copy a materialized view.

@@ -21,12 +21,20 @@ SELECT concat(CASE WHEN NOT $2::boolean THEN pg_postmaster_start_time() END, ARR
     FROM contained c WHERE NOT $3::boolean OR (SELECT typtype IN ('e', 'c') FROM pg_type WHERE oid = c.oid) ORDER BY c.oid))`
 
 // ReadStorageVersion returns a value that two snapshots of one server share only if each row that no commit between them
-// has written is in the same block and is sent as the same bytes. A peer that has restarted can have applied earlier commits again.
+// has written is in the same block and is sent as the same bytes. A peer that has restarted can have applied earlier commits again,
+// and one that copies or catches up a table can put all its rows into other blocks of the same file.
 // With FollowsRevisions it ignores the table's names and columns, whose changes the store applies to the copied rows.
 func (r *Reader) ReadStorageVersion(ctx context.Context, table *Table) (string, error) {
 	var details string
 	if err := r.queryRow(ctx, []any{&details}, storageDetailsSQL, table.SourceOID, r.snapshot.isPrimary, table.FollowsRevisions); err != nil {
 		return "", fmt.Errorf("read the versions of the types of table %s: %w", table.QualifiedName(), err)
+	}
+	if !r.snapshot.isPrimary {
+		var generation string
+		if err := r.queryRow(ctx, []any{&generation}, "SELECT generation::text FROM slipstream.table_state WHERE store_oid = $1", table.SourceOID); err != nil {
+			return "", fmt.Errorf("read the peer's generation of table %s: %w", table.QualifiedName(), err)
+		}
+		details += " generation " + generation
 	}
 	version := table.version
 	if table.FollowsRevisions {

@@ -39,6 +39,8 @@ type Table struct {
 	Statistics Statistics
 	// ColumnTypes are the type OIDs of Columns on the server that is read.
 	ColumnTypes []uint32
+	// ColumnTypeNames are the names of ColumnTypes.
+	ColumnTypeNames []string
 	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
 	HasBinaryFormat []bool
 	// HasInexactText is set for each of Columns that holds a box, whose input function orders the corners, a tsquery,
@@ -104,7 +106,7 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
 var describeSQL = `
-SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
+SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.type_names, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
     columns.has_modifier,
     columns.stored_lengths, coalesce(columns.has_jsonpath, false),
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
@@ -114,7 +116,7 @@ SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.ba
     EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
         UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL)
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
-    SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg((
+    SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg(format_type(a.atttypid, NULL) ORDER BY ordinal) AS type_names, array_agg((
         WITH RECURSIVE base(oid, depth) AS (
             SELECT a.atttypid, 0 UNION ALL SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = base.oid), depth + 1 FROM base WHERE oid <> 0)
         SELECT oid FROM base WHERE oid <> 0 ORDER BY depth DESC LIMIT 1
@@ -163,7 +165,8 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat,
+			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.ColumnTypeNames,
+			&described.baseTypes, &described.HasBinaryFormat,
 			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath,
 			&described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.HasOtherColumns, &described.hasExpressions); err != nil {

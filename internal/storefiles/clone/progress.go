@@ -67,6 +67,8 @@ type progress struct {
 	ZeroPages RelationPages
 	// Result is set once the files are complete.
 	Result *Profile
+	// FileSizes is set with Result, to that of measureTrackedFiles.
+	FileSizes map[string]int64
 
 	// changedPages and resetRelations have the changes since the start of the round.
 	changedPages   map[string]pageSet

@@ -271,6 +271,9 @@ func (t *transfer) fetchWAL(ctx context.Context, listed *listing) error {
 	if err != nil {
 		return err
 	}
+	if t.progress.FileSizes, err = measureTrackedFiles(t.GetFilesPath()); err != nil {
+		return err
+	}
 	t.progress.Result, t.progress.Pages = &confirmed.Profile, map[string]pageSet{}
 	return t.saveProgress()
 }
