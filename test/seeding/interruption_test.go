@@ -121,7 +121,9 @@ func (c testCluster) compareRelations() {
 	t := c.t
 	t.Helper()
 	c.CompareTables(t)
-	computeChecksum := func(conn *pgx.Conn) (checksum.Checksum, error) { return checksum.Compute(t.Context(), conn, "public.report") }
+	computeChecksum := func(conn *pgx.Conn) (checksum.Checksum, error) {
+		return checksum.Compute(t.Context(), conn, "public.report")
+	}
 	expected, err := computeChecksum(c.ConnectPrimary(t))
 	c.require(err)
 	for index, replica := range c.Replicas {
