@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/testsupport"
 )
 
 // statementLog has a line for each statement of a session, which starts with the time at which it ended.
@@ -176,12 +177,19 @@ func TestCaptureIsInvisibleToUsers(t *testing.T) {
 func TestCaptureReadsOnlyTouchedObjects(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, `DO $$ BEGIN FOR n IN 1..200 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
+	// The count would also include the dead rows that the slot keeps, and the reads that follow autovacuum's invalidations.
+	p.exec("SELECT pg_drop_replication_slot('test')")
+	p.exec("ALTER SYSTEM SET autovacuum = off")
+	p.primaryServer.Stop()
+	testsupport.RequireNoError(t, p.primaryServer.Start(t.Context()))
+	p.primary = p.primaryServer.Open(t)
 	rowsRead := pgtest.QueryValue[string](t, p.primary, `SELECT format('SELECT sum(pg_stat_get_xact_tuples_returned(o))::bigint FROM unnest(%L::oid[]) o',
 		array_agg(oid)) FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace`)
 	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int; ALTER TABLE n ALTER b SET DEFAULT 1; CREATE INDEX ON n (b); ALTER TABLE n DROP b;
 		CREATE VIEW v AS TABLE n; CREATE FUNCTION f() RETURNS int RETURN 1; DROP FUNCTION f; DROP TABLE n CASCADE`
 	countRows := func() int {
-		p.exec("ANALYZE;" + commands) // It plans the queries.
+		p.exec("VACUUM ANALYZE")
+		p.exec(commands) // It plans the queries.
 		p.exec("BEGIN")
 		defer p.exec("COMMIT")
 		before := pgtest.QueryValue[int](t, p.primary, rowsRead)
@@ -190,7 +198,8 @@ func TestCaptureReadsOnlyTouchedObjects(t *testing.T) {
 	}
 	before := countRows()
 	p.exec(`DO $$ BEGIN FOR n IN 201..400 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
-	if after := countRows(); after-before > 300 {
+	after := countRows()
+	if after-before > 300 {
 		t.Errorf("the commands read %d catalog rows with 200 tables and %d with 400", before, after)
 	}
 }
