@@ -56,7 +56,7 @@ func (s *session) isAnalysisOutdated(earlier *analysis) bool {
 		earlier.startedAt = 0
 		return false
 	}
-	requirement := s.getRequirement(s.getDefaultMaxStaleness())
+	requirement := s.getRequirement()
 	return requirement.MinPosition > earlier.minPosition || earlier.startedAt.Sub(freshAsOf) > requirement.MaxStaleness
 }
 
@@ -111,9 +111,9 @@ func (s *session) waitForDefinitions() *queryRequirements {
 	requirements := newQueryRequirements()
 	requirements.isAnalysis = true
 	if current := s.block.Load(); current.hasTransactionSnapshot() {
-		requirements.analysisRefusal = current.lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
+		requirements.analysisRefusal = current.lease.CheckRequirement(s.getRequirement(), s.getStatementStart())
 	} else {
-		requirements.analysisRefusal = s.waitForRequirement(s.getRequirement(s.getDefaultMaxStaleness()))
+		requirements.analysisRefusal = s.waitForRequirement(s.getRequirement())
 		s.waitForMemberships()
 		s.refreshCatalogCaches()
 	}
@@ -129,7 +129,7 @@ func (s *session) waitForMemberships() {
 	if s.releaseLocks(); !s.drain() {
 		return
 	}
-	startedAt, timeout := time.Now(), s.getRequirement(snapshot.AnyStaleness).WaitTimeout-s.waitedTime
+	startedAt, timeout := time.Now(), s.getRequirement().WaitTimeout-s.waitedTime
 	if err := s.runWait(func(ctx context.Context) error { return publisher.WaitForCompleteRevocations(ctx, timeout) }); err != nil {
 		s.fail(convertError(err))
 	}

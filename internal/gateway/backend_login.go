@@ -37,9 +37,9 @@ func (s *session) connectBackend() bool {
 			return false
 		}
 	}
-	// A startup parameter is what RESET returns to, but it would override a default of the role.
+	// A startup parameter is what RESET returns to, but it would override a default of the role or of the store.
 	for index, name := range settingNames {
-		if !slices.Contains(statedNames, name) {
+		if !slices.Contains(statedNames, name) && !slices.Contains(s.server.config.StoreSettingNames, name) {
 			parameters[name] = defaultSettings[index]
 		}
 	}

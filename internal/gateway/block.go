@@ -121,7 +121,8 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
 		return false
 	}
-	requirement := s.getRequirement(s.getDefaultMaxStaleness())
+	s.pinDefaultMaxStaleness()
+	requirement := s.getRequirement()
 	if !s.confirmMinPosition(&requirement) {
 		return false
 	}
@@ -157,6 +158,9 @@ func (s *session) prepareQuery(next *statement.Statement) bool {
 	if current.directEffects = 0; current.latestEffects&needsTrace != 0 {
 		current.directEffects = s.definitionIndex.findDirectEffects(next, current.latestEffects)
 	}
+	if current.latestEffects&(readsSessionValue|computesSQL|changesSettings) != 0 {
+		s.queueDefaultMaxStaleness()
+	}
 	s.prepareForEffects(current.latestEffects)
 	return !s.hasError
 }
@@ -181,8 +185,8 @@ func (s *session) checkEffects(query *statement.Statement) {
 		return
 	}
 	setsOnlySession := s.setsOnlySession(query)
-	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()) != nil {
-		requirement := s.getRequirement(s.getDefaultMaxStaleness())
+	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckRequirement(s.getRequirement(), s.getStatementStart()) != nil {
+		requirement := s.getRequirement()
 		var wait func()
 		if stated := requirement; setsOnlySession { // Only the transaction's later queries need the requirement, so a timeout is no error.
 			requirement.MaxStaleness, requirement.MinPosition = snapshot.AnyStaleness, 0
@@ -194,7 +198,7 @@ func (s *session) checkEffects(query *statement.Statement) {
 	}
 	if setsOnlySession {
 		s.acceptRequirements()
-	} else if requirement := s.getRequirement(snapshot.AnyStaleness); s.confirmMinPosition(&requirement) {
+	} else if requirement := s.getRequirement(); s.confirmMinPosition(&requirement) {
 		s.checkLaterRequirement(s.block.Load())
 	}
 }
@@ -227,7 +231,7 @@ func (s *session) confirmMinPosition(requirement *snapshot.FreshnessRequirement)
 
 // checkLaterRequirement refuses a query if its transaction has raised its requirement beyond its snapshot.
 func (s *session) checkLaterRequirement(current *block) {
-	if err := current.lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
+	if err := current.lease.AcceptRequirement(s.getRequirement(), s.getStatementStart()); err != nil {
 		s.refuseLaterRequirement(err)
 	}
 }
@@ -414,7 +418,8 @@ func (s *session) importClientSnapshot(snapshotID string) {
 	if !s.readSettings() {
 		return
 	}
-	requirement := s.getRequirement(snapshot.AnyStaleness)
+	s.pinDefaultMaxStaleness()
+	requirement := s.getRequirement()
 	if !s.confirmMinPosition(&requirement) {
 		return
 	}

@@ -70,7 +70,7 @@ func (s *session) resolveConflict() bool {
 	} else if current.getLease() == nil {
 		return false
 	}
-	requirement, outdated, cause := s.getRequirement(s.getDefaultMaxStaleness()), current.lease, conflictCause{kind: a.conflict}
+	requirement, outdated, cause := s.getRequirement(), current.lease, conflictCause{kind: a.conflict}
 	timeout, delay := s.getSchemaChangeTimeout(), time.Duration(0)
 	switch {
 	case a.conflict == conflictTableCopy:
@@ -115,7 +115,7 @@ func (s *session) queueStatementTimeout() {
 // getSchemaChangeTimeout returns how long a statement waits for one schema change.
 func (s *session) getSchemaChangeTimeout() time.Duration {
 	addedGraceTime := max(0, s.server.config.Publisher.GetGraceTime()-change.DefaultGraceTime)
-	return max(s.getRequirement(snapshot.AnyStaleness).WaitTimeout, snapshot.MinBarrierWait+addedGraceTime)
+	return max(s.getRequirement().WaitTimeout, snapshot.MinBarrierWait+addedGraceTime)
 }
 
 func (h *conflictHistory) isStarved() bool {

@@ -335,6 +335,9 @@ func buildEffectIndex(bodies map[definitionVersion]definitionBody, unavailable [
 			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithEffect(body.words, readsUnreplicatedData) {
 				found &^= readsUnreplicatedData
 			}
+			if found&namesSequence != 0 && index.selectsWholeSequence(body.words) {
+				found |= readsSequence
+			}
 			if found&namesSuperuserParameter != 0 && body.hasClauses {
 				found |= needsSuperuser
 			}

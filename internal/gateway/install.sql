@@ -118,12 +118,20 @@ BEGIN
     PERFORM slipstream.report_trace(trace_key, has_plans, has_large_objects, bound_number);
 END $$;
 
+-- The value of slipstream.max_staleness that the gateway enforces. The constant is unstatedStaleness (default_staleness.go).
+CREATE OR REPLACE FUNCTION slipstream.get_max_staleness() RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce(nullif(slipstream.current_setting('slipstream_session.max_staleness', true), '2s '),
+        nullif(slipstream.current_setting('slipstream_gateway.default_max_staleness', true), ''), '2s');
+END $$;
+
 -- The planner reduces a call with a constant name to the built-in function or to a constant. It always inlines the outer bodies, which use each argument once.
--- A slipstream.max_staleness that nobody has stated ends with a space.
 CREATE OR REPLACE FUNCTION slipstream.read_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
-    WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
-        THEN pg_catalog.rtrim(slipstream.current_setting('slipstream_session.' OPERATOR(pg_catalog.||) pg_catalog.substr($1, 12), $2))
+    WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.]max_staleness$' THEN slipstream.get_max_staleness()
+    WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](min_lsn|wait_timeout|confirm_min_lsn)$'
+        THEN slipstream.current_setting('slipstream_session.' OPERATOR(pg_catalog.||) pg_catalog.substr($1, 12), $2)
     ELSE slipstream.current_setting($1, $2) END;
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN slipstream.read_setting($1, $2);
@@ -146,9 +154,14 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.assign_own_setting(setting_name text, setting_value text, is_local boolean) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    stored_name text := slipstream.announce_assignment(setting_name, setting_value);
+    assigned_value text := pg_catalog.set_config(stored_name, setting_value, is_local);
 BEGIN
-    setting_name := slipstream.announce_assignment(setting_name, setting_value);
-    RETURN pg_catalog.set_config(setting_name, setting_value, is_local);
+    IF setting_value IS NULL THEN -- The value that a reset restores is a requirement too.
+        stored_name := slipstream.announce_assignment(setting_name, slipstream.read_setting(setting_name, false));
+    END IF;
+    RETURN assigned_value;
 END $$;
 
 -- The planner does not inline a recursive call, so the inner set_config is the built-in one, provided that its arguments are plain parameters.

@@ -188,7 +188,7 @@ func (s *session) waitForRequirement(requirement snapshot.FreshnessRequirement) 
 
 // acceptRequirements records the requirements that the current block's snapshot meets at this statement.
 func (s *session) acceptRequirements() {
-	_ = s.block.Load().lease.AcceptRequirement(s.getRequirement(snapshot.AnyStaleness), s.getStatementStart())
+	_ = s.block.Load().lease.AcceptRequirement(s.getRequirement(), s.getStatementStart())
 }
 
 // setsOnlySession reports whether a query is equivalent to SET statements, and so need not meet the requirement that it states.
@@ -230,7 +230,7 @@ func (s *session) checkFailedQuery(requirements *queryRequirements, code string,
 
 // repeatFailedQuery queues an attempt that ended in conflictRequirement again, and reports whether it has.
 func (s *session) repeatFailedQuery(requirements *queryRequirements) bool {
-	requirement := s.getRequirement(s.getDefaultMaxStaleness())
+	requirement := s.getRequirement()
 	requirement.Raise(requirements.required)
 	requirement.Raise(requirements.afterError)
 	for name, value := range requirements.options {

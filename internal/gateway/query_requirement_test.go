@@ -117,7 +117,7 @@ func TestDefaultStalenessAppliesExactlyWhileNoneIsStated(t *testing.T) {
 	client.expectWithArguments("SELECT set_config($1, $2, $3)", []string{maxStalenessSetting, "500ms", "true"}, "500ms I")
 	client.expect(readCounter, "1 I")
 	client.expect("BEGIN; SAVEPOINT a; SET slipstream.max_staleness = '2s'; ROLLBACK TO a; COMMIT; "+readCounter, "1 I")
-	client.expect("SHOW slipstream.max_staleness; SELECT current_setting('slipstream.max_staleness') || '.'", "off 2s. I")
+	client.expect("SHOW slipstream.max_staleness; SELECT current_setting('slipstream.max_staleness') || '.'", "off off. I")
 }
 
 func TestSeparateParseMeetsTheRequirement(t *testing.T) {

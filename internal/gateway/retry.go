@@ -182,7 +182,7 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 	} else if s.confirmMinPosition(&requirement) {
 		s.beginRead(requirement, nil)
 	}
-	if s.hasError {
+	if s.hasError || !s.repeatSequenceCopy(previous) {
 		return false
 	}
 	current := s.block.Load()

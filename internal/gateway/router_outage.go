@@ -1,15 +1,6 @@
 package gateway
 
-import (
-	"time"
-
-	"slipstream/internal/snapshot"
-)
-
-// getDefaultMaxStaleness returns the bound of the reads that state none, which a router can raise during an outage.
-func (s *session) getDefaultMaxStaleness() time.Duration {
-	return max(s.server.DefaultMaxStaleness(), s.router.outageStaleness)
-}
+import "slipstream/internal/snapshot"
 
 // skipFutileWait removes the WaitTimeout of a router's read whose requirement only a heartbeat can meet, if heartbeats
 // have been missing for so long that an equal read has already waited in vain.

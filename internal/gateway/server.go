@@ -105,6 +105,8 @@ type Config struct {
 	ParallelWorkers ParallelWorkerFinder
 	Routers         RouterConfig
 	Primary         PrimaryReader
+	// StoreSettingNames lists those of the gateway's settings that have a value in the store's configuration.
+	StoreSettingNames []string
 	// ProtocolHandlers is keyed by the name of a protocol option.
 	ProtocolHandlers map[string]ProtocolHandler
 

@@ -80,11 +80,11 @@ func (s *session) showSettings() (settingValues, bool) {
 	return settingValues(s.backend.takeValues(len(settingNames))), ok
 }
 
-// getRequirement returns the requirement of the current settings and statement, with defaultMaxStaleness unless the settings state one.
-func (s *session) getRequirement(defaultMaxStaleness time.Duration) snapshot.FreshnessRequirement {
+// getRequirement returns the requirement of the current settings and statement. Its MaxStaleness is at most the value that SHOW reports.
+func (s *session) getRequirement() snapshot.FreshnessRequirement {
 	requirement := s.settings.requirement
 	if s.settings.values[0] == unstatedStaleness {
-		requirement.MaxStaleness = defaultMaxStaleness
+		requirement.MaxStaleness, requirement.IsDefault = s.getDefaultMaxStaleness(), true
 	}
 	if requirements := s.backend.requirements; requirements != nil {
 		requirement.Raise(requirements.required)

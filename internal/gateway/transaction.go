@@ -24,7 +24,8 @@ type transaction struct {
 	// interruption is the error of a block that was ended between statements, until it is sent.
 	interruption *pgwire.Error
 
-	conflicts conflictHistory
+	conflicts     conflictHistory
+	pinnedDefault pinnedDefault
 
 	// prologue holds the settings and savepoints made before the first query. An import must come
 	// first in the store's transaction, so they are made again after it.

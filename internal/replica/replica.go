@@ -216,7 +216,8 @@ func Run(ctx context.Context, config Config) error {
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: config.MaxConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
 		Logger: n.logger, Registerer: registry, Routers: n.newRouterConfig(), Primary: n.newPrimaryReader(),
-		ProtocolHandlers: map[string]gateway.ProtocolHandler{clone.OptionName: n.cloneSource.Serve},
+		StoreSettingNames: gateway.ListOwnSettings(config.StoreSettings),
+		ProtocolHandlers:  map[string]gateway.ProtocolHandler{clone.OptionName: n.cloneSource.Serve},
 	}); err != nil {
 		return err
 	}

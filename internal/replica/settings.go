@@ -100,6 +100,8 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 			return nil, fmt.Errorf("the store setting %s cannot be changed: the replica depends on it", name)
 		} else if !settingNamePattern.MatchString(name) {
 			return nil, fmt.Errorf("the store setting %q is not the name of a parameter", name)
+		} else if err := gateway.CheckStoreSetting(name, value); err != nil {
+			return nil, fmt.Errorf("the store setting %s: %w", name, err)
 		}
 		settings[statement.GetStoredName(name)] = value
 	}

@@ -38,7 +38,8 @@ type Lease struct {
 
 	freshAsOf atomic.Int64 // an Instant
 	// acceptedStaleness is the lowest MaxStaleness that AcceptRequirement has found to be met.
-	acceptedStaleness atomic.Int64
+	// acceptedDefault is the same for the requirements with IsDefault, which say nothing about one that a reader states later.
+	acceptedStaleness, acceptedDefault atomic.Int64
 
 	isRevoked bool // guarded by publisher.mutex
 }
@@ -117,7 +118,7 @@ func (p *Publisher) grantLease(requirement FreshnessRequirement, reader Reader, 
 		takenBarrier: current.snapshot.lastBarrier,
 	}
 	lease.freshAsOf.Store(int64(current.freshAsOf))
-	lease.acceptedStaleness.Store(int64(AnyStaleness))
+	lease.clearAcceptedRequirements()
 	current.snapshot.exporter.importCount.Add(1)
 	p.leases[lease] = struct{}{}
 	return lease, current
@@ -163,14 +164,23 @@ func (l *Lease) Renew(requirement FreshnessRequirement) bool {
 		return false
 	}
 	l.freshAsOf.Store(int64(current.freshAsOf))
-	l.acceptedStaleness.Store(int64(AnyStaleness))
+	l.clearAcceptedRequirements()
 	return true
+}
+
+func (l *Lease) clearAcceptedRequirements() {
+	l.acceptedStaleness.Store(int64(AnyStaleness))
+	l.acceptedDefault.Store(int64(AnyStaleness))
 }
 
 // CheckRequirement returns a *RefusedError unless the snapshot meets the requirement of a statement that arrived at arrivedAt.
 // A MaxStaleness that AcceptRequirement has accepted, or a higher one, stays met while the snapshot ages.
 func (l *Lease) CheckRequirement(requirement FreshnessRequirement, arrivedAt Instant) error {
-	if requirement.MaxStaleness >= time.Duration(l.acceptedStaleness.Load()) {
+	accepted := l.acceptedStaleness.Load()
+	if requirement.IsDefault {
+		accepted = min(accepted, l.acceptedDefault.Load())
+	}
+	if requirement.MaxStaleness >= time.Duration(accepted) {
 		requirement.MaxStaleness = AnyStaleness
 	}
 	freshAsOf := Instant(l.freshAsOf.Load())
@@ -182,11 +192,15 @@ func (l *Lease) CheckRequirement(requirement FreshnessRequirement, arrivedAt Ins
 
 // AcceptRequirement is CheckRequirement for a requirement that applies to the rest of the transaction.
 func (l *Lease) AcceptRequirement(requirement FreshnessRequirement, arrivedAt Instant) error {
-	err := l.CheckRequirement(requirement, arrivedAt)
-	if err == nil {
-		l.acceptedStaleness.Store(min(l.acceptedStaleness.Load(), int64(requirement.MaxStaleness)))
+	if err := l.CheckRequirement(requirement, arrivedAt); err != nil {
+		return err
 	}
-	return err
+	accepted := &l.acceptedStaleness
+	if requirement.IsDefault {
+		accepted = &l.acceptedDefault
+	}
+	accepted.Store(min(accepted.Load(), int64(requirement.MaxStaleness)))
+	return nil
 }
 
 // Share returns another lease on the same snapshot, for a reader that imports it from the holder's
@@ -202,6 +216,7 @@ func (l *Lease) Share(requirement FreshnessRequirement, reader Reader) (*Lease, 
 	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, takenBarrier: l.snapshot.lastBarrier}
 	shared.freshAsOf.Store(l.freshAsOf.Load())
 	shared.acceptedStaleness.Store(l.acceptedStaleness.Load())
+	shared.acceptedDefault.Store(l.acceptedDefault.Load())
 	if err := shared.AcceptRequirement(requirement, now); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,9 @@ type FreshnessRequirement struct {
 	// MaxStaleness is also met by a snapshot that holds everything committed before the read
 	// arrived, so zero and other values below one heartbeat round trip can be satisfied.
 	MaxStaleness time.Duration
-	MinPosition  change.Position
+	// IsDefault is set if the reader has not stated MaxStaleness.
+	IsDefault   bool
+	MinPosition change.Position
 	// NeedsConfirmation is set if the reader must call ConfirmHistory before it relies on MinPosition.
 	NeedsConfirmation bool
 	WaitTimeout       time.Duration
@@ -24,6 +26,7 @@ type FreshnessRequirement struct {
 
 // Raise makes d require the freshness of other too.
 func (d *FreshnessRequirement) Raise(other FreshnessRequirement) {
+	d.IsDefault = d.IsDefault && d.MaxStaleness < other.MaxStaleness
 	d.MaxStaleness, d.MinPosition = min(d.MaxStaleness, other.MaxStaleness), max(d.MinPosition, other.MinPosition)
 }
 
