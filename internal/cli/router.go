@@ -40,7 +40,7 @@ func newRouterCommand() *cobra.Command {
 	primary := addPrimaryFlags(flags)
 	flags.Lookup("primary").Usage = "`DSN` or addresses of the primary and its standbys; with it the router accepts writes, as each client's own role"
 	flags.Var((*countValue)(&config.PrimaryPoolSize), "primary-pool-size",
-		"maximum number of connections to the primary (default: half of its max_connections)")
+		"maximum number of connections to the primary (default: a quarter of its max_connections)")
 	flags.Var((*countValue)(&config.FallbackLimit), "primary-fallback",
 		"maximum number of reads that run on the primary at once because no replica is fresh enough")
 	addChoiceFlag(flags, &readYourWrites, "read-your-writes", []string{"session", "role"},

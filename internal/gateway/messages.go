@@ -303,7 +303,7 @@ func (s *session) handleBind(message []byte, fields *pgwire.FieldReader) {
 	if prepared == nil || !s.checkRefusal(&prepared.Statement) {
 		return
 	}
-	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.Rest)}
+	bound := portal{prepared: prepared, assignments: statement.BindAssignments(prepared.Assignments, fields.Rest)}
 	if prepared.Kind != statement.Query {
 		bound.arguments = string(fields.Rest)
 	} else if prepared.HasEffects {

@@ -229,7 +229,7 @@ type routineCache struct {
 const listRoutinesSQL = `
 	SELECT convert_to(proname, getdatabaseencoding()), lanname IN ('c', 'internal') AND provolatile = 'v',
 		convert_to(concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END, pg_get_function_sqlbody(p.oid),
-			(SELECT string_agg('set ' || split_part(clause, '=', 1) || ';', ' ') FROM unnest(proconfig) clause)), getdatabaseencoding())
+			(SELECT string_agg(';set ' || split_part(clause, '=', 1) || ' = 1', ' ') FROM unnest(proconfig) clause)), getdatabaseencoding())
 	FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace)
 		AND prorettype <> 'trigger'::regtype`
@@ -293,9 +293,10 @@ func (r *routineSettings) reachesNativeCode(query *statement.Statement) bool {
 }
 
 func (r *routineSettings) addAssignments(source []byte) {
-	names, computesName := statement.FindSetCommands(source)
-	r.computesName = r.computesName || computesName
-	for _, name := range names {
+	var effects statement.SessionEffects
+	effects.AddCode(string(source))
+	r.computesName = r.computesName || effects.HiddenState&statement.HiddenUnusualName != 0
+	for name := range effects.AssignedNames {
 		if len(r.assignedNames) <= statement.MaxPlaceholderCount && !slices.Contains(r.assignedNames, name) {
 			r.assignedNames = append(r.assignedNames, name)
 		}

@@ -144,35 +144,3 @@ func checkAssignments(assignments []statement.Assignment) *pgwire.Error {
 	}
 	return nil
 }
-
-// bindAssignments returns the assignments with their parameters replaced by the arguments of a
-// Bind message, which start at its format codes.
-func bindAssignments(assignments []statement.Assignment, arguments []byte) []statement.Assignment {
-	if len(assignments) == 0 {
-		return nil
-	}
-	fields := pgwire.FieldReader{Rest: arguments}
-	fields.ReadBytes(2 * fields.ReadUint16()) // Text has the same encoding in both formats.
-	values := make([][]byte, min(fields.ReadUint16(), len(arguments)/4))
-	for index := range values {
-		values[index] = fields.ReadValue()
-	}
-	bind := func(operand *statement.Operand) (isNull bool) {
-		if operand.Parameter < 1 || operand.Parameter > len(values) {
-			return false
-		}
-		value := values[operand.Parameter-1]
-		*operand = statement.Operand{Value: string(value[:min(len(value), maxSettingSize)]), IsKnown: value != nil}
-		return value == nil
-	}
-	bound := make([]statement.Assignment, len(assignments))
-	for index, assignment := range assignments {
-		bind(&assignment.Name)
-		assignment.IsReset = bind(&assignment.Value) || assignment.IsReset
-		bound[index] = assignment
-	}
-	return bound
-}
-
-// maxSettingSize is longer than any valid name or value of the gateway's settings.
-const maxSettingSize = 256

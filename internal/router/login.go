@@ -84,7 +84,9 @@ func (s *session) logIn() error {
 		return err
 	}
 	c := s.connection
-	s.state.setSettings(c.state.settings)
+	if s.state.setSettings(c.state.settings); s.primary != nil {
+		s.primary.loginSettings = c.state.settings.Value()
+	}
 	s.routing.NoteReport(&routerlink.Report{HasSettings: true, MaxStaleness: c.state.maxStaleness}, time.Now())
 	s.parameters, c.owner = c.parameters, s
 	s.releaseConnection(time.Now())

@@ -37,13 +37,16 @@ type pool struct {
 	ticket     []byte
 	// credentials is nil if its clients cannot use the primary.
 	credentials *routerlink.Credentials
+	// hasLoginTriggers is that of the Grant. statedNames are the parameters that have a default of the role or of the client's login.
+	hasLoginTriggers bool
+	statedNames      []string
 	// sessionCount is written under the server's mutex.
 	sessionCount atomic.Int64
 }
 
 // newPool describes the pool of an authenticated client.
 func newPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
-	created := &pool{parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials}
+	created := &pool{parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials, hasLoginTriggers: grant.HasLoginTriggers}
 	if grant.HasLoginTriggers {
 		return created
 	}
@@ -189,6 +192,13 @@ func (s *connectionSet) acquire(c *claim, now time.Time) (granted *connection, i
 	}
 	s.enqueue(c, now)
 	return nil, false
+}
+
+// borrowIfIdle reports whether c was in the pool.
+func (s *connectionSet) borrowIfIdle(c *connection, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return c.idleElement != nil && s.borrow(c, now) != nil
 }
 
 // withdraw ends a queued claim, and returns what it may have been granted meanwhile.

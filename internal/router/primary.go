@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/router/routing"
@@ -27,6 +28,8 @@ type primaryServer struct {
 	fallbackCount atomic.Uint64
 	// hasSequenceReaders is set once a client has used currval or lastval. Others are then likely to follow an INSERT with one.
 	hasSequenceReaders atomic.Bool
+	// pins limits the log records of notePin.
+	pins errorlog.Limiter
 	// failure is why a login has failed since the last use of a connection, or nil.
 	failure atomic.Pointer[string]
 	// roleWrites has a *routing.RoleWrites for each role name.

@@ -119,33 +119,6 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 	return e.deliverResponses(time.Now())
 }
 
-// noteEffects precedes the write of a client's messages to the primary.
-func (s *session) noteEffects(messages []byte) {
-	backend := s.connection.backend
-	for message := range pgwire.SplitMessages(messages) {
-		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
-		case 'P':
-			if name := fields.ReadName(); len(name) > 0 {
-				backend.noteParsedName(string(name))
-			}
-			fallthrough
-		case 'Q':
-			backend.effects.AddStatements(string(fields.ReadCString()), s.getDialect())
-			for _, name := range backend.effects.PreparedNames {
-				backend.noteParsedName(name[:min(len(name), pgwire.MaxNameSize)])
-			}
-			backend.effects.PreparedNames = nil
-		}
-	}
-	if unnamed := &s.span.unnamed; !unnamed.isOnConnection && len(unnamed.current) > 0 {
-		backend.effects.AddStatements(getSourceText(string(unnamed.current)), s.getDialect())
-	}
-	if !s.primary.keepsConnection && (backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]) {
-		s.primary.keepsConnection = true
-		s.server.primary.hasSequenceReaders.Store(true)
-	}
-}
-
 func (b *primaryBackend) noteParsedName(name string) {
 	if b.parsedNames == nil {
 		b.parsedNames = map[string]bool{}
@@ -214,9 +187,6 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	s.span.unnamed.finishGroup()
 	var positionErr error
 	mayHaveWritten := status == 'I' && !s.span.readsNoData
-	if routines := s.server.primary.routines.Load(); routines != nil && s.routing.GetPrimaryCause() == routing.CauseFallback {
-		mayHaveWritten = mayHaveWritten && mayCallAny(&c.backend.effects, routines.volatileNames) // No replica is about to get the position.
-	}
 	readPosition := func() {
 		readAt := time.Now()
 		var point routerlink.Point

@@ -1,58 +1,68 @@
 package router
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"errors"
+	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unique"
-
-	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 )
 
-const (
-	// routineVersionSQL has the first OID of a user's object.
-	routineVersionSQL = `(SELECT pg_catalog.concat(pg_catalog.count(*), ' ', pg_catalog.sum(xmin::pg_catalog.text::pg_catalog.int8))
-		FROM (SELECT oid, xmin FROM pg_catalog.pg_proc UNION ALL SELECT oid, xmin FROM pg_catalog.pg_rewrite) routine WHERE oid >= 16384)`
-	hasResourcesSQL = `EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable) OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
-		OR EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())`
-)
-
-// digestSQL returns one value that shows what a trigger or a view can have changed unseen. It omits the other built-in
-// settings than $names, because pg_settings costs more than most writes. It returns no row if only exportSQL can tell.
-const digestSQL = `SELECT pg_catalog.md5(ROW(ARRAY(SELECT pg_catalog.current_setting(pg_catalog.unnest('{$names}'::pg_catalog.text[]), true)),
-	(SELECT pg_catalog.count(*) FROM pg_catalog.pg_prepared_statement()), ` + routineVersionSQL + `)::pg_catalog.text)
-WHERE pg_catalog.pg_my_temp_schema() = 0 AND NOT (` + hasResourcesSQL + `)`
-
-// resultSettingNames are the built-in settings that can change a result, beside those that a session has assigned.
-var resultSettingNames = slices.Concat(routerlink.ListAnalysisSettingNames(), []string{"bytea_output", "default_text_search_config",
-	"extra_float_digits", "gin_fuzzy_search_limit", "lc_numeric", "lc_time", "quote_all_identifiers", "row_security", "statement_timeout", "xmlbinary"})
+// An export reads a session's state from its backend of the primary. Invariants:
+//
+//  1. A session is pinned only for state of its own that the export finds, or cannot read. Each export decides that anew.
+//  2. PostgreSQL cannot list the placeholders of custom parameters, so the export probes each name that a statement of the session or
+//     a definition assigns or reads. If all text hides a name, the value stays in the session's own backend, where exportNewNames finds it.
+//  3. No query here takes a lock on a user's table.
 
 // exportSQL returns rows of a kind, a name and a value. $names stands for the settings that pg_settings does not list.
 // 2615 is the OID of pg_namespace.
-const exportSQL = `WITH defined AS MATERIALIZED (
+var exportSQL = `WITH defined AS MATERIALIZED (
 	SELECT pg_catalog.lower(name COLLATE pg_catalog."C") AS name, setting, source FROM pg_catalog.pg_show_all_settings())
-SELECT kind, name, pg_catalog.encode(pg_catalog.convert_to(setting, pg_catalog.getdatabaseencoding()), 'hex') FROM (
+SELECT kind, name, ` + formatHex("setting") + ` FROM (
 	SELECT 'setting', name, setting FROM defined WHERE source = 'session'
 	UNION ALL SELECT 'hidden', name, pg_catalog.current_setting(name, true) FROM pg_catalog.unnest('{$names}'::pg_catalog.text[]) hidden(name)
 		WHERE name <> ALL (ARRAY(SELECT name FROM defined))
-	UNION ALL SELECT 'statement', '', name FROM pg_catalog.pg_prepared_statement()
+	UNION ALL SELECT 'statement', CASE WHEN from_sql THEN extract(epoch FROM prepare_time)::pg_catalog.text ELSE '' END, name
+		FROM pg_catalog.pg_prepared_statement()
 	UNION ALL SELECT 'routines', ` + routineVersionSQL + `, ''
-	UNION ALL SELECT 'pin', '', '' WHERE ` + hasResourcesSQL + `
-	UNION ALL SELECT 'pin', 'temporary', '' WHERE EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 2615 AND refobjid = pg_catalog.pg_my_temp_schema())
+	UNION ALL SELECT 'pin', CASE
+		WHEN pg_catalog.pg_my_temp_schema() <> 0
+			AND EXISTS (SELECT FROM pg_catalog.pg_depend WHERE refclassid = 2615 AND refobjid = pg_catalog.pg_my_temp_schema())
+			THEN '` + string(pinTemporaryObject) + `'
+		WHEN EXISTS (SELECT FROM pg_catalog.pg_cursor() WHERE is_holdable) THEN '` + string(pinHeldCursor) + `'
+		WHEN EXISTS (SELECT FROM pg_catalog.pg_listening_channels()) THEN '` + string(pinListen) + `'
+		WHEN EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid())
+			THEN '` + string(pinAdvisoryLock) + `' END, ''
 ) exported(kind, name, setting) WHERE setting IS NOT NULL`
 
 // gatewaySettingNames are placeholders on the primary, from where they return to the replicas.
 var gatewaySettingNames = []string{statement.SettingPrefix + "max_staleness", statement.SettingPrefix + "min_lsn",
 	statement.SettingPrefix + "wait_timeout", statement.SettingPrefix + "confirm_min_lsn"}
+
+// backendExport is what the exports know about a backend of the primary.
+type backendExport struct {
+	// unboundAssignments has the calls of set_config with parameters, by the name of their prepared statement.
+	unboundAssignments map[string][]statement.Assignment
+	// placeholderDefaults has the values that RESET gives the placeholders which an export has found.
+	placeholderDefaults map[string]string
+	// pinCause is the result of the latest export.
+	pinCause pinCause
+}
+
+// exportedState is the result of exportSQL.
+type exportedState struct {
+	settings []routerlink.Setting
+	// statementVersions has the prepared statements, with the time of those that PREPARE has created.
+	statementVersions map[string]string
+	routineVersion    string
+	pinCause          pinCause
+}
 
 // exportState reads what the session's spans on the primary have changed, and returns the connection unless that pins the session.
 // An export that fails, as by the client's statement_timeout, pins it until a later one succeeds.
@@ -61,78 +71,75 @@ func (s *session) exportState() error {
 		s.releaseHeld()
 		return nil
 	}
-	isPinned, err := s.readBackendState(s.primary.held)
+	c := s.primary.held
+	cause, err := s.readBackendState(c)
 	if isPrimaryLoss(err) {
 		return explainPrimaryLoss(err, false)
 	}
-	s.routing.NoteExport(isPinned || err != nil, time.Now())
+	if err != nil {
+		cause = pinFailedExport
+	}
+	s.notePin(c.backend, cause, err)
+	s.routing.NoteExport(cause != "", time.Now())
 	s.releaseHeld()
 	return nil
 }
 
-func (s *session) readBackendState(c *connection) (isPinned bool, err error) {
+func (s *session) readBackendState(c *connection) (pinCause, error) {
 	if c.backend.needsPosition {
 		if _, err := s.readPosition(c); err != nil {
-			return false, err
+			return "", err
 		}
 	}
-	previous := c.backend.digest
-	if c.backend.digest, err = s.readDigest(c); isPrimaryLoss(err) || previous != "" && previous == c.backend.digest {
-		return false, err
-	}
-	if isPinned, err = s.readFullState(c); err != nil {
-		c.backend.digest = ""
-	}
-	return isPinned, err
-}
-
-func (s *session) readFullState(c *connection) (isPinned bool, err error) {
-	s.server.metrics.exports.Inc()
-	routines, effects := s.server.primary.routines.Load(), &c.backend.effects
-	rows, err := s.queryPrimary(c, s.formatStateQuery(exportSQL, c, routines, nil))
+	exported, routines, err := s.readExportedState(c)
 	if err != nil {
-		return false, err
+		return "", err
 	}
-	if index := slices.IndexFunc(rows, func(row []string) bool { return row[0] == "routines" }); routines == nil || routines.version != rows[index][1] {
-		if routines, err = s.readRoutines(c, rows[index][1]); err != nil {
-			return false, err
-		}
-		s.server.primary.routines.Store(routines)
-		if rows, err = s.queryPrimary(c, s.formatStateQuery(exportSQL, c, routines, nil)); err != nil {
-			return false, err
+	effects, previous, cause := &c.backend.effects, s.state.settings.Value().Decode(), exported.pinCause
+	for index := range exported.settings {
+		setting := &exported.settings[index]
+		if !setting.RestorePrecision(effects.AssignedValues[setting.Name], getSettingValue(previous, setting.Name)) {
+			cause = cmp.Or(cause, pinSettingValue)
 		}
 	}
-	var settings []routerlink.Setting
-	statementNames := map[string]bool{}
-	for _, row := range rows {
-		decoded, _ := hex.DecodeString(row[2])
-		switch kind, name, value := row[0], row[1], string(decoded); {
-		case kind == "pin":
-			isPinned = true // A new statement can use a temporary table, which the session may drop and create again.
-			s.primary.keepsConnection = s.primary.keepsConnection || name == "temporary" && len(c.backend.parsedNames) > 0
-		case kind == "statement":
-			statementNames[value] = true
-		case kind == "routines", statement.IsTransactionMode(name), name == "session_authorization" && value == s.pool.parameters["user"]:
-		case strings.HasPrefix(name, statement.SettingPrefix):
-			if value != "" {
-				settings = append(settings, routerlink.Setting{Name: name, Value: value})
-			}
-		default:
-			settings = append(settings, routerlink.Setting{Name: name, Value: value, IsPlaceholder: kind == "hidden" && strings.Contains(name, ".")})
-		}
+	settings := unique.Make(routerlink.EncodeSettings(exported.settings))
+	s.state.setSettings(settings)
+	c.state.setSettings(settings)
+	effects.HiddenState |= routines.findHiddenState(effects)
+	effects.ForgetIdentifiers()
+	clear(effects.AssignedValues)
+	if cause == pinTemporaryObject && len(c.backend.parsedNames) > 0 {
+		s.primary.keepsConnection = true // A new statement can use a temporary table, which the session may drop and create again.
 	}
-	exported := unique.Make(routerlink.EncodeSettings(settings))
-	s.state.setSettings(exported)
-	c.state.setSettings(exported)
-	effects.HasHiddenState = effects.HasHiddenState || routines.canHideState(effects)
-	return isPinned || effects.HasHiddenState, s.exportStatements(c, statementNames)
+	return cmp.Or(cause, getHiddenStateCause(effects.HiddenState)), s.exportStatements(c, exported.statementVersions)
 }
 
-// formatStateQuery completes exportSQL or digestSQL with the names of the settings that the session may have, and further ones.
-func (s *session) formatStateQuery(sql string, c *connection, routines *routineEffects, furtherNames []string) string {
-	names := slices.Concat([]string{"role", "session_authorization"}, gatewaySettingNames, furtherNames)
-	if names = slices.AppendSeq(names, maps.Keys(c.backend.effects.PlaceholderNames)); routines != nil {
-		names = append(names, routines.placeholderNames...)
+// readExportedState runs exportSQL with the names of the primary's present definitions, which it also returns.
+func (s *session) readExportedState(c *connection) (exportedState, *routineEffects, error) {
+	s.server.metrics.exports.Inc()
+	routines := s.server.primary.routines.Load()
+	exported, err := s.queryState(c, s.listProbedNames(c, routines))
+	if err != nil || routines != nil && routines.version == exported.routineVersion {
+		return exported, routines, err
+	}
+	if routines, err = s.readRoutines(c, exported.routineVersion); err != nil {
+		return exported, nil, err
+	}
+	s.server.primary.routines.Store(routines)
+	exported, err = s.queryState(c, s.listProbedNames(c, routines))
+	return exported, routines, err
+}
+
+// listProbedNames returns the parameters that the backend may have, of those that pg_settings may lack. routines can be nil.
+func (s *session) listProbedNames(c *connection, routines *routineEffects) []string {
+	names := slices.Concat([]string{"role", "session_authorization"}, gatewaySettingNames)
+	if names = slices.AppendSeq(names, maps.Keys(c.backend.effects.ReadNames)); routines != nil {
+		names = append(names, routines.customNames...)
+	}
+	for name := range c.backend.effects.AssignedNames {
+		if statement.IsCustomSettingName(name) {
+			names = append(names, name)
+		}
 	}
 	for _, setting := range s.state.settings.Value().Decode() {
 		if statement.IsPlainSettingName(setting.Name) {
@@ -140,127 +147,115 @@ func (s *session) formatStateQuery(sql string, c *connection, routines *routineE
 		}
 	}
 	slices.Sort(names)
-	return strings.Replace(sql, "$names", strings.Join(slices.Compact(names), ","), 1)
+	return slices.Compact(names)
 }
 
-// readDigest returns "" if the session's own statements may have assigned a setting, or if it has anything that pins it.
-func (s *session) readDigest(c *connection) (string, error) {
-	routines, effects := s.server.primary.routines.Load(), &c.backend.effects
-	if routines == nil || effects.MayAssign || effects.HasHiddenState || len(c.backend.parsedNames) > 0 ||
-		mayCallAny(effects, routines.volatileNames) || routines.canHideState(effects) {
-		return "", nil
-	}
-	rows, err := s.queryPrimary(c, s.formatStateQuery(digestSQL, c, routines, resultSettingNames))
-	if len(rows) == 0 {
-		return "", err
-	}
-	return rows[0][0], nil
-}
-
-const listStatementsSQL = `SELECT hex_name, from_sql, statement, pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')
-	FROM pg_catalog.pg_prepared_statement(), pg_catalog.encode(pg_catalog.convert_to(name, pg_catalog.getdatabaseencoding()), 'hex') hex_name
-	WHERE hex_name = ANY ('{$names}')`
-
-// unmatchedSignature marks a statement whose result has other types by now than the client knows.
-const unmatchedSignature = 1
-
-// exportStatements updates the session's prepared statements. names are those that the backend has.
-func (s *session) exportStatements(c *connection, names map[string]bool) error {
-	for name := range c.state.statements {
-		if !names[name] {
-			s.setPrimaryStatement(c, name, routerlink.Definition{})
-		}
-	}
-	var changedNames []string
-	for name := range names {
-		if !c.state.hasStatement(name) || c.backend.parsedNames[name] {
-			changedNames = append(changedNames, hex.EncodeToString([]byte(name)))
-		}
-	}
-	const batchSize = maxRequestSize / 128 // A Describe and a Sync have fewer bytes than the divisor.
-	for batch := range slices.Chunk(changedNames, batchSize) {
-		rows, err := s.queryPrimary(c, strings.Replace(listStatementsSQL, "$names", strings.Join(batch, ","), 1))
-		if err == nil {
-			err = s.addStatements(c, rows)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	clear(c.backend.parsedNames)
-	return nil
-}
-
-// addStatements takes rows of listStatementsSQL.
-func (s *session) addStatements(c *connection, rows [][]string) error {
-	var messages []byte
-	for _, row := range rows {
-		name, _ := hex.DecodeString(row[0])
-		row[0], messages = string(name), pgwire.AppendMessage(pgwire.AppendMessage(messages, 'D', "S", string(name), pgwire.Terminator), 'S')
-	}
-	descriptions, err := s.runOnBackend(c, messages, len(rows))
+// queryState takes names that satisfy statement.IsPlainSettingName.
+func (s *session) queryState(c *connection, names []string) (exportedState, error) {
+	exported := exportedState{statementVersions: map[string]string{}}
+	rows, err := s.queryPrimary(c, strings.Replace(exportSQL, "$names", strings.Join(names, ","), 1))
 	if err != nil {
-		return err
+		return exported, err
 	}
-	for index, row := range rows {
-		name, isFromSQL, text := row[0], row[1] == "t", row[2]
-		if err := descriptions[index].err; err != nil && err.getField('C') != pgerrcode.FeatureNotSupported {
-			s.primary.keepsConnection = true // It may be valid again in a later transaction, as with a temporary table or SET LOCAL.
+	for _, row := range rows {
+		switch kind, name, value := row[0], row[1], decodeHex(row[2]); {
+		case kind == "pin":
+			exported.pinCause = pinCause(name)
+		case kind == "statement":
+			exported.statementVersions[value] = name
+		case kind == "routines":
+			exported.routineVersion = name
+		case statement.IsTransactionMode(name), name == "session_authorization" && value == s.pool.parameters["user"]:
+		case strings.HasPrefix(name, statement.SettingPrefix):
+			if value != "" && slices.Contains(gatewaySettingNames, name) {
+				exported.settings = append(exported.settings, routerlink.Setting{Name: name, Value: value})
+			}
+		default:
+			isPlaceholder := kind == "hidden" && statement.IsCustomSettingName(name)
+			exported.settings = append(exported.settings, routerlink.Setting{Name: name, Value: value, IsPlaceholder: isPlaceholder})
 		}
-		definition := routerlink.Definition{Settings: s.state.settings.Value().SelectAnalysisSettings()}
-		if isFromSQL {
-			if definition.Source = s.findPrepareCommand(name, text); definition.Source == "" {
-				return errors.New("the command that has prepared a statement is unknown")
-			}
-		} else {
-			typeOIDs := strings.Fields(row[3])
-			types := binary.BigEndian.AppendUint16(nil, uint16(len(typeOIDs)))
-			for _, typeOID := range typeOIDs {
-				parsed, _ := strconv.ParseUint(typeOID, 10, 32)
-				types = binary.BigEndian.AppendUint32(types, uint32(parsed))
-			}
-			definition.Source = string(pgwire.AppendMessage(nil, 'P', name, pgwire.Terminator, text, pgwire.Terminator, string(types)))
-			if descriptions[index].signature.HasUserTypes {
-				s.routing.NoteUserTypes()
-			}
-			if definition.Signature = descriptions[index].signature.GetHash(true); descriptions[index].err != nil {
-				definition.Signature = unmatchedSignature
-			}
-		}
-		s.setPrimaryStatement(c, name, definition)
 	}
-	return nil
+	exported.settings, err = s.removePlaceholderDefaults(c, exported.settings)
+	return exported, err
 }
 
-// findPrepareCommand returns the Query message that prepares name, or "". PostgreSQL keeps the whole query string, whose
-// other statements must not run again.
-func (s *session) findPrepareCommand(name, sql string) (source string) {
-	for scanner := statement.NewScanner(sql, s.getDialect()); scanner.HasNext(); {
-		if next := scanner.Next(); next.Command == statement.CommandPrepare && next.Name[:min(len(next.Name), pgwire.MaxNameSize)] == name {
-			if source != "" {
-				return ""
-			}
-			source = string(pgwire.AppendMessage(nil, 'Q', next.Text, pgwire.Terminator))
+// removePlaceholderDefaults drops the placeholders whose value comes from the server's configuration or from the login. As settings
+// of the session they would no longer follow a reload. Only a reset shows where a placeholder's value comes from.
+func (s *session) removePlaceholderDefaults(c *connection, settings []routerlink.Setting) ([]routerlink.Setting, error) {
+	backend, known := c.backend, s.state.settings.Value().Decode()
+	var names, commands []string
+	for _, setting := range settings {
+		isAssigned := backend.effects.AssignedNames[setting.Name] || findSetting(known, setting.Name) != nil
+		if setting.IsPlaceholder && setting.Value != "" && !isAssigned && backend.placeholderDefaults[setting.Name] != setting.Value {
+			names = append(names, setting.Name)
+			commands = append(commands, "SET LOCAL "+quoteName(setting.Name)+" TO DEFAULT",
+				"SELECT "+formatHex("pg_catalog.current_setting("+quoteValue(setting.Name)+")"))
 		}
 	}
-	return source
+	if len(names) > 0 {
+		rows, err := s.queryPrimary(c, strings.Join(commands, ";"))
+		if err != nil {
+			return nil, err
+		}
+		if backend.placeholderDefaults == nil {
+			backend.placeholderDefaults = map[string]string{}
+		}
+		for index, row := range rows {
+			backend.placeholderDefaults[names[index]] = decodeHex(row[0])
+		}
+	}
+	return slices.DeleteFunc(settings, func(setting routerlink.Setting) bool {
+		return setting.IsPlaceholder && setting.Value != "" && backend.placeholderDefaults[setting.Name] == setting.Value
+	}), nil
 }
 
-// setPrimaryStatement records a statement that c has, or with a zero definition lacks. Reads also follow the session to the replicas.
-func (s *session) setPrimaryStatement(c *connection, name string, definition routerlink.Definition) {
-	c.state.setStatement(name, definition)
-	s.state.setStatement(name, routerlink.Definition{})
-	s.primary.statements.setStatement(name, routerlink.Definition{})
-	if definition.Source == "" {
+// exportNewNames precedes a request on a replica. If that reads a custom parameter which no export has probed, the session's idle
+// backend of the primary is asked for it. That backend is not needed otherwise, so its loss is no error.
+func (s *session) exportNewNames(request []byte) {
+	p, connections := s.primary, &s.server.primary.route.connections
+	c := cmp.Or(p.held, p.last)
+	if c == nil || s.routing.IsBoundToPrimary() {
 		return
 	}
-	var found statement.Routing
-	found.Add(getSourceText(definition.Source), s.getDialect())
-	needsPrimary := found.Target == statement.TargetPrimary || definition.Signature == unmatchedSignature
-	if needsPrimary {
-		s.primary.statements.setStatement(name, definition)
+	names := s.addNewReadNames(c.backend, request)
+	if len(names) == 0 || p.held == nil && !connections.borrowIfIdle(c, time.Now()) {
+		return
 	}
-	if !needsPrimary || s.primary.sharesStatements {
-		s.state.setStatement(name, definition)
+	p.held = c
+	exported, err := s.queryState(c, names)
+	if isPrimaryLoss(err) {
+		s.discardHeld()
+		return
 	}
+	defer s.releaseHeld()
+	found := slices.DeleteFunc(exported.settings, func(setting routerlink.Setting) bool {
+		return !setting.IsPlaceholder || !slices.Contains(names, setting.Name)
+	})
+	if len(found) > 0 {
+		s.state.addSettings(found)
+		c.state.addSettings(found)
+		p.needsAttach = true
+	}
+}
+
+// addNewReadNames returns the custom parameters that request reads, and that the backend's exports have not probed so far.
+func (s *session) addNewReadNames(backend *primaryBackend, request []byte) (names []string) {
+	var found statement.SessionEffects
+	for message := range pgwire.SplitMessages(request) {
+		if message[0] != 'Q' && message[0] != 'P' {
+			continue
+		}
+		if sql := getSourceText(string(message)); statement.MayReadSetting(sql) {
+			found.AddStatements(sql, s.getDialect())
+		}
+	}
+	for name := range found.ReadNames {
+		if backend.effects.ReadNames[name] || backend.effects.AssignedNames[name] || strings.HasPrefix(name, statement.SettingPrefix) {
+			continue
+		}
+		if backend.effects.AddReadName(name); findSetting(s.state.settings.Value().Decode(), name) == nil {
+			names = append(names, name)
+		}
+	}
+	return names
 }

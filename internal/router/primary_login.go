@@ -111,7 +111,7 @@ func (s *session) identifyPrimary(c *connection) error {
 		return err
 	}
 	if config := &s.server.config; config.PrimaryPoolSize == 0 {
-		c.replica.connections.setLimit(max(int(values[5])/2, config.FallbackLimit+1))
+		c.replica.connections.setLimit(max(int(values[5])/defaultPoolShare, config.FallbackLimit+1))
 	}
 	return nil
 }

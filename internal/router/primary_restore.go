@@ -16,6 +16,8 @@ func (s *session) restoreOnPrimary(c *connection) error {
 	var err error
 	if c.hasUnnamedStatement = false; c.wasIdle {
 		_, err = s.runOneOnBackend(c, pgwire.AppendMessage(nil, 'S'))
+	} else if s.pool.hasLoginTriggers {
+		err = s.adoptLoginSettings(c)
 	}
 	// After an export that has failed, the backend's state is newer than the session's.
 	if err != nil || s.routing.IsPinnedToPrimary() {
@@ -34,9 +36,8 @@ func (s *session) restoreOnPrimary(c *connection) error {
 
 func (s *session) assignOnPrimary(c *connection, target routerlink.Settings) error {
 	if present := c.state.settings.Value(); present != target {
-		if sql := formatSettingsQuery(present.Decode(), target.Decode()); sql != "" {
+		if sql := s.pool.formatSettingsQuery(present.Decode(), target.Decode()); sql != "" {
 			s.server.metrics.restorations.Inc()
-			c.backend.digest = ""
 			if _, err := s.queryPrimary(c, sql); err != nil {
 				return err
 			}
@@ -169,8 +170,8 @@ func (s *session) removeReplicaStatements(messages []byte) {
 func (s *session) addStatementEffects(c *connection, names iter.Seq[string]) {
 	for name := range names {
 		if definition := s.findStatement(name); definition != (unique.Handle[routerlink.Definition]{}) {
-			c.backend.effects.AddStatements(getSourceText(definition.Value().Source), s.getDialect())
+			c.backend.noteStatement(name, getSourceText(definition.Value().Source), s.getDialect())
 		}
 	}
-	c.backend.effects.PreparedNames, c.backend.digest = nil, ""
+	c.backend.effects.PreparedNames = nil
 }

@@ -45,6 +45,9 @@ func (s *session) routeRequest() error {
 			return err
 		}
 	}
+	if s.primary != nil && !s.routing.IsOnPrimary() && s.connection == nil {
+		s.exportNewNames(s.span.getRequest(len(s.span.requests) - 1))
+	}
 	if s.routing.IsOnPrimary() && s.connection != nil && s.connection.backend == nil {
 		s.discardConnection()
 	}

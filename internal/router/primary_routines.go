@@ -2,94 +2,167 @@ package router
 
 import (
 	"encoding/hex"
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"slipstream/internal/gateway/statement"
 )
 
-// routineEffects is what the primary's routines can do to a session.
+// routineEffects is what the primary's routines, views, policies, defaults, constraints and triggers can do to a session.
 type routineEffects struct {
-	// version changes with any routine, view or rule.
-	version          string
-	placeholderNames []string
-	// volatileNames has the routines that are expected to change anything.
-	volatileNames map[string]bool
-	// writingNames has those whose source shows a write, and their callers. A call needs no replica to refuse it, and so no wait for one.
+	// version is the result of routineVersionSQL.
+	version string
+	// customNames are the custom parameters that they assign or read.
+	customNames []string
+	// writingNames has the routines whose source shows a write, and their callers. A call needs no replica to refuse it.
 	writingNames map[string]bool
-	// hidingNames has the routines for which statement.SessionEffects.HasHiddenState holds, and their callers.
-	// alwaysHidesState is set if a trigger can run one.
-	hidingNames      map[string]bool
-	alwaysHidesState bool
+	// hiddenStates has what a use of each definition can leave in a backend, also through other definitions.
+	hiddenStates map[definitionName]statement.HiddenState
 }
 
-// listRoutinesSQL omits Slipstream's own, which assign settings only for their transaction.
-// A view or rule that calls set_config (OID 2078) counts as a trigger, because any statement may reach it.
-const listRoutinesSQL = `SELECT pg_catalog.encode(pg_catalog.convert_to(proname, pg_catalog.getdatabaseencoding()), 'hex'),
-	pg_catalog.encode(pg_catalog.convert_to(pg_catalog.concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END,
-		pg_catalog.pg_get_function_sqlbody(p.oid)), pg_catalog.getdatabaseencoding()), 'hex'),
-	prorettype IN ('pg_catalog.trigger'::pg_catalog.regtype, 'pg_catalog.event_trigger'::pg_catalog.regtype), provolatile = 'v'
-FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-WHERE p.oid >= 16384 AND nspname <> 'slipstream'
-UNION ALL SELECT '', pg_catalog.encode(pg_catalog.convert_to(pg_catalog.pg_get_ruledef(oid), pg_catalog.getdatabaseencoding()), 'hex'), true, false
-FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND pg_catalog.strpos(ev_action::pg_catalog.text, ':funcid 2078 ') > 0`
+// definitionName stands for all routines, or all relations and domains, with a lower-case name.
+type definitionName struct {
+	name      string
+	isRoutine bool
+}
+
+// routineVersionSQL changes with any routine, view, rule or policy, and with a new default or trigger. 16384 is the first OID of a user's object.
+const routineVersionSQL = `(SELECT pg_catalog.concat_ws(' ', pg_catalog.count(*), pg_catalog.sum(xmin::pg_catalog.text::pg_catalog.int8),
+		(SELECT pg_catalog.max(oid) FROM pg_catalog.pg_attrdef WHERE (SELECT relpersistence FROM pg_catalog.pg_class WHERE oid = adrelid) <> 't'),
+		(SELECT pg_catalog.max(oid) FROM pg_catalog.pg_trigger WHERE (SELECT relpersistence FROM pg_catalog.pg_class WHERE oid = tgrelid) <> 't'))
+	FROM (SELECT oid, xmin FROM pg_catalog.pg_proc UNION ALL SELECT oid, xmin FROM pg_catalog.pg_rewrite
+		UNION ALL SELECT oid, xmin FROM pg_catalog.pg_policy) routine WHERE oid >= 16384)`
+
+// relationPartsSQL selects the definitions that run for a statement which names their relation or domain.
+const relationPartsSQL = `(SELECT part.*, coalesce((SELECT relname FROM pg_catalog.pg_class WHERE oid = owner),
+		(SELECT typname FROM pg_catalog.pg_type WHERE oid = owner)) AS name FROM (
+	SELECT tableoid, oid, ev_class, ev_action::pg_catalog.text FROM pg_catalog.pg_rewrite
+	UNION ALL SELECT tableoid, oid, polrelid, pg_catalog.concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
+	UNION ALL SELECT tableoid, oid, adrelid, adbin::pg_catalog.text FROM pg_catalog.pg_attrdef
+	UNION ALL SELECT tableoid, oid, greatest(conrelid, contypid), conbin::pg_catalog.text FROM pg_catalog.pg_constraint WHERE contype = 'c'
+	UNION ALL SELECT tableoid, oid, tgrelid, tgqual::pg_catalog.text FROM pg_catalog.pg_trigger WHERE NOT tgisinternal
+) part(catalog, oid, owner, tree) WHERE oid >= 16384) part`
+
+var (
+	hasEffectsSQL = "tree LIKE ANY ('{\"%" + strings.Join(statement.TreeMarkers, `%","%`) + "%\"}')"
+	// listDefinitionsSQL returns rows of a definitionName, a source and a tree. It deparses nothing, which would wait for the locks of tables.
+	// It omits Slipstream's own routines, which assign settings only for their transaction.
+	listDefinitionsSQL = `SELECT ` + formatHex("proname") + `, true, ` + formatHex("CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END") + `,
+		` + formatHex("CASE WHEN "+hasEffectsSQL+" THEN tree END") + `, provolatile = 'v' AND prorettype NOT IN (2279, 3838)
+	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace,
+		pg_catalog.concat(prosqlbody, proargdefaults) tree
+	WHERE p.oid >= 16384 AND nspname <> 'slipstream'
+	UNION ALL SELECT ` + formatHex("name") + `, false, '', ` + formatHex("tree") + `, false FROM ` + relationPartsSQL + ` WHERE ` + hasEffectsSQL
+	// listDependenciesSQL returns rows of two definitionName, of which the first uses the second. 1255 is pg_proc, and 1259 pg_class.
+	listDependenciesSQL = `SELECT DISTINCT ` + formatHex("dependent.name") + `, dependent.catalog = 1255,
+		` + formatHex("coalesce(proname, relname)") + `, refclassid = 1255
+	FROM (SELECT catalog, oid, name FROM ` + relationPartsSQL + ` UNION ALL SELECT tableoid, oid, proname FROM pg_catalog.pg_proc) dependent
+	JOIN pg_catalog.pg_depend ON classid = dependent.catalog AND objid = dependent.oid AND refobjid >= 16384 AND refclassid IN (1255, 1259)
+	LEFT JOIN pg_catalog.pg_proc p ON refclassid = 1255 AND p.oid = refobjid LEFT JOIN pg_catalog.pg_class c ON refclassid = 1259 AND c.oid = refobjid`
+)
+
+// formatHex returns SQL for the bytes of a text, which may have no equivalent in the client's encoding.
+func formatHex(expression string) string {
+	return "pg_catalog.encode(pg_catalog.convert_to(" + expression + ", pg_catalog.getdatabaseencoding()), 'hex')"
+}
+
+func decodeHex(encoded string) string {
+	decoded, _ := hex.DecodeString(encoded)
+	return string(decoded)
+}
+
+func readDefinitionName(columns []string) definitionName {
+	return definitionName{name: statement.LowerASCII(decodeHex(columns[0])), isRoutine: columns[1] == "t"}
+}
 
 func (s *session) readRoutines(c *connection, version string) (*routineEffects, error) {
-	rows, err := s.queryPrimary(c, listRoutinesSQL)
+	rows, err := s.queryPrimary(c, listDefinitionsSQL)
 	if err != nil {
 		return nil, err
 	}
-	routines := &routineEffects{version: version, volatileNames: map[string]bool{}}
-	placeholderNames, callers := map[string]bool{}, map[string][]string{}
-	var hidingNames, writingNames, triggerNames []string
+	routines := &routineEffects{version: version, hiddenStates: map[definitionName]statement.HiddenState{}}
+	var all statement.SessionEffects
+	var writers []definitionName
+	dependents := map[definitionName][]definitionName{}
 	for _, row := range rows {
-		decodedName, _ := hex.DecodeString(row[0])
-		source, _ := hex.DecodeString(row[1])
-		name, isTrigger, isVolatile := statement.LowerASCII(string(decodedName)), row[2] == "t", row[3] == "t"
-		effects := statement.SessionEffects{PlaceholderNames: placeholderNames}
-		if effects.AddCode(string(source)); effects.HasHiddenState || effects.HasUnknownCalls {
-			hidingNames = append(hidingNames, name)
+		defined := readDefinitionName(row)
+		var effects statement.SessionEffects
+		effects.AddCode(decodeHex(row[2]))
+		effects.AddTree(decodeHex(row[3]))
+		for name := range effects.AssignedNames {
+			if statement.IsCustomSettingName(name) && len(all.ReadNames) >= statement.MaxPlaceholderCount && !all.ReadNames[name] {
+				effects.HiddenState |= statement.HiddenUnusualName
+			}
+			all.AddReadName(name)
 		}
-		if effects.MayWrite && isVolatile && !isTrigger {
-			writingNames = append(writingNames, name)
+		for name := range effects.ReadNames {
+			all.AddReadName(name)
 		}
-		if isTrigger {
-			triggerNames = append(triggerNames, name)
+		if hidden := effects.HiddenState | statement.GetHiddenState(defined.name); hidden != 0 {
+			routines.hiddenStates[defined] |= hidden
 		}
-		if isVolatile || effects.MayAssign {
-			routines.volatileNames[name] = true
+		if effects.MayWrite && row[4] == "t" {
+			writers = append(writers, defined)
 		}
-		for called := range effects.Calls {
-			callers[called] = append(callers[called], name)
+		for used := range listUsedDefinitions(&effects) {
+			dependents[used] = append(dependents[used], defined)
 		}
 	}
-	routines.hidingNames, routines.writingNames = addCallers(hidingNames, callers), addCallers(writingNames, callers)
-	routines.alwaysHidesState = slices.ContainsFunc(triggerNames, func(name string) bool { return routines.hidingNames[name] })
-	routines.placeholderNames = slices.Collect(maps.Keys(placeholderNames))
+	for routines.writingNames = map[string]bool{}; len(writers) > 0; writers = writers[1:] {
+		if writer := writers[0]; !routines.writingNames[writer.name] {
+			routines.writingNames[writer.name], writers = true, append(writers, dependents[writer]...)
+		}
+	}
+	routines.customNames = slices.Collect(maps.Keys(all.ReadNames))
+	if len(routines.hiddenStates) == 0 {
+		return routines, nil
+	}
+	if rows, err = s.queryPrimary(c, listDependenciesSQL); err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		used := readDefinitionName(row[2:])
+		dependents[used] = append(dependents[used], readDefinitionName(row))
+	}
+	routines.addDependents(dependents)
 	return routines, nil
 }
 
-// addCallers returns names with their direct and indirect callers.
-func addCallers(names []string, callers map[string][]string) map[string]bool {
-	reached := map[string]bool{}
-	for ; len(names) > 0; names = names[1:] {
-		if name := names[0]; !reached[name] {
-			reached[name], names = true, append(names, callers[name]...)
+// listUsedDefinitions yields the names that SQL with effects may use.
+func listUsedDefinitions(effects *statement.SessionEffects) iter.Seq[definitionName] {
+	return func(yield func(definitionName) bool) {
+		for name := range effects.Identifiers {
+			if !yield(definitionName{name: name}) || effects.Calls[name] && !yield(definitionName{name: name, isRoutine: true}) {
+				return
+			}
 		}
 	}
-	return reached
 }
 
-// canHideState reports whether statements with effects may have left state through a routine that no export shows.
-func (r *routineEffects) canHideState(effects *statement.SessionEffects) bool {
-	return r.alwaysHidesState || mayCallAny(effects, r.hidingNames)
-}
-
-func mayCallAny(effects *statement.SessionEffects, names map[string]bool) bool {
-	for name := range effects.Calls {
-		if names[name] {
-			return true
+// addDependents gives the hidden states of each definition to those that use it, directly or not.
+func (r *routineEffects) addDependents(dependents map[definitionName][]definitionName) {
+	for pending := slices.Collect(maps.Keys(r.hiddenStates)); len(pending) > 0; pending = pending[1:] {
+		hidden := r.hiddenStates[pending[0]]
+		for _, dependent := range dependents[pending[0]] {
+			if hidden&^r.hiddenStates[dependent] != 0 {
+				r.hiddenStates[dependent] |= hidden
+				pending = append(pending, dependent)
+			}
 		}
 	}
-	return effects.HasUnknownCalls && len(names) > 0
+}
+
+// findHiddenState returns what a client's statements with effects may have left in their backend through definitions.
+func (r *routineEffects) findHiddenState(effects *statement.SessionEffects) (hidden statement.HiddenState) {
+	if effects.HasUnknownIdentifiers {
+		for _, possible := range r.hiddenStates {
+			hidden |= possible
+		}
+	}
+	for used := range listUsedDefinitions(effects) {
+		hidden |= r.hiddenStates[used]
+	}
+	return hidden
 }

@@ -36,6 +36,9 @@ type primarySession struct {
 	sharesStatements bool
 	// replicaStatements has those of the session's state that call slipstream.position(), which the primary has refused to prepare.
 	replicaStatements sessionState
+	// loginSettings are those that login triggers have assigned on a replica. hasAdoptedLoginSettings is set by adoptLoginSettings.
+	loginSettings           routerlink.Settings
+	hasAdoptedLoginSettings bool
 	// refusedSettings are the latest that a replica has not accepted.
 	refusedSettings unique.Handle[routerlink.Settings]
 
@@ -59,8 +62,9 @@ type primaryBackend struct {
 	effects statement.SessionEffects
 	// parsedNames has the statements that the owner may have prepared since the last export.
 	parsedNames map[string]bool
-	// digest is the result of digestSQL for the connection's recorded state, or empty.
-	digest string
+	backendExport
+	// roleCheckedAt is the time of the login, or of the latest checkRoleOnPrimary.
+	roleCheckedAt time.Time
 	// needsPosition is set until the owner's Seen follows its latest span that may have read or written data.
 	needsPosition bool
 }
@@ -81,6 +85,9 @@ func (s *session) borrowPrimary() error {
 			p.held = nil
 			s.server.primary.failure.Store(nil)
 			return nil
+		}
+		if revoked, isRevoked := errors.AsType[*revocation](err); isRevoked {
+			return revoked.cause
 		}
 		refusal, isRequired := convertError(err), s.routing.GetPrimaryCause() == routing.CauseRequired
 		switch {
@@ -127,6 +134,12 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 	if err = fleet.view.Load().states.CheckPrimary(c.backend.origin.History); err == nil && !s.routing.HasUnexportedState() {
 		err = s.restoreOnPrimary(c)
 	}
+	if err == nil {
+		err = s.checkRoleOnPrimary(c)
+	}
+	if _, isRevoked := errors.AsType[*revocation](err); isRevoked {
+		return err
+	}
 	if err != nil {
 		// A new backend can accept a setting that a used one refuses, such as temp_buffers.
 		if s.discardHeld(); wasIdle {
@@ -165,7 +178,7 @@ func (s *session) acquirePrimary(deadline time.Time) (*connection, error) {
 		connections.releaseSlot(s.pool)
 		return nil, err
 	}
-	c.owner = s
+	c.owner, c.backend.roleCheckedAt = s, time.Now()
 	c.state.setSettings(unique.Make(routerlink.Settings("")))
 	connections.adopt(c, s.pool, time.Now())
 	return c, nil

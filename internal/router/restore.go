@@ -65,7 +65,7 @@ func (s *session) restoreState() error {
 		if present == target {
 			return nil, nil
 		}
-		refusal, err := run(pgwire.AppendMessage(nil, 'Q', formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
+		refusal, err := run(pgwire.AppendMessage(nil, 'Q', s.pool.formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
 		if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
 			return nil, &fault{kind: routing.FaultLost, cause: refusal}
 		}

@@ -83,7 +83,7 @@ type Config struct {
 	ConnectTimeout time.Duration
 	// PrimaryDSN, unless it is empty, names the hosts and the encryption of the primary, to which the router then sends writes.
 	PrimaryDSN string
-	// PrimaryPoolSize bounds the connections to the primary. Zero is half of its max_connections.
+	// PrimaryPoolSize bounds the connections to the primary. Zero is a quarter of its max_connections.
 	PrimaryPoolSize int
 	// FallbackLimit bounds the reads that run on the primary at once because no replica is fresh enough.
 	FallbackLimit int

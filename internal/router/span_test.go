@@ -57,7 +57,7 @@ func FuzzSettingsQuery(f *testing.F) {
 		if name == "role" || bytes.ContainsRune([]byte(name+value), 0) {
 			return
 		}
-		sql := formatSettingsQuery(nil, []routerlink.Setting{{Name: name, Value: value}})
+		sql := (&pool{}).formatSettingsQuery(nil, []routerlink.Setting{{Name: name, Value: value}})
 		scanner := statement.NewScanner(sql, statement.Dialect{BackslashEscapes: hasEscapes})
 		if scanner.Next(); scanner.HasNext() {
 			t.Errorf("%s has several statements", sql)

@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -43,6 +42,14 @@ func (s *sessionState) setSettings(settings unique.Handle[routerlink.Settings]) 
 	}
 	s.settings, s.hash = settings, s.hash+maphash.String(hashSeed, string(settings.Value()))
 	s.hasMinPosition = strings.Contains(string(settings.Value()), "slipstream.min_lsn")
+}
+
+// addSettings replaces the settings that have the names of added.
+func (s *sessionState) addSettings(added []routerlink.Setting) {
+	kept := slices.DeleteFunc(s.settings.Value().Decode(), func(setting routerlink.Setting) bool {
+		return slices.ContainsFunc(added, func(other routerlink.Setting) bool { return other.Name == setting.Name })
+	})
+	s.setSettings(unique.Make(routerlink.EncodeSettings(append(kept, added...))))
 }
 
 // setStatement removes the statement if definition is zero.
@@ -96,62 +103,12 @@ func findSetting(settings []routerlink.Setting, name string) *routerlink.Setting
 	return &settings[index]
 }
 
-// quotedListSettings are the parameters for which SET takes a string as one element, and not as the whole list.
-var quotedListSettings = []string{"search_path", "temp_tablespaces", "local_preload_libraries"}
-
-// formatSettingsQuery returns the SQL that turns the settings present into target. It is ASCII, and so valid in every client encoding.
-// The session's own role makes the assignments, as the role that it has set may lack a privilege.
-func formatSettingsQuery(present, target []routerlink.Setting) string {
-	hasRole := func(setting routerlink.Setting) bool {
-		return setting.Name == "session_authorization" || setting.Name == "role" && setting.Value != "none"
+// getSettingValue returns "" for a name that settings lack.
+func getSettingValue(settings []routerlink.Setting, name string) string {
+	if setting := findSetting(settings, name); setting != nil {
+		return setting.Value
 	}
-	var commands, finalCommands []string
-	if slices.ContainsFunc(present, hasRole) {
-		commands = []string{"RESET session_authorization", "SET role = 'none'"}
-	}
-	for _, setting := range present {
-		if findSetting(target, setting.Name) == nil {
-			commands = append(commands, "RESET "+quoteName(setting.Name))
-		}
-	}
-	for _, setting := range target {
-		command := "SET " + quoteName(setting.Name) + " = " + quoteValue(setting.Value)
-		switch previous := findSetting(present, setting.Name); {
-		case setting.Name == "session_authorization": // It resets the role.
-			finalCommands = slices.Insert(finalCommands, 0, command)
-		case hasRole(setting):
-			finalCommands = append(finalCommands, command)
-		case setting.Name == "role":
-		case previous != nil && *previous == setting:
-		case setting.Name == "statement_timeout": // It applies to the commands that follow.
-			finalCommands = append(finalCommands, command)
-		case slices.Contains(quotedListSettings, setting.Name):
-			commands = append(commands, "SELECT pg_catalog.set_config("+quoteValue(setting.Name)+", "+quoteValue(setting.Value)+", false)")
-		default:
-			commands = append(commands, command)
-		}
-	}
-	return strings.Join(append(commands, finalCommands...), ";")
-}
-
-func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-
-// quoteValue escapes the bytes outside ASCII, which the store then takes to be in the database's encoding.
-func quoteValue(value string) string {
-	var quoted strings.Builder
-	prefix := "'"
-	for _, character := range []byte(value) {
-		switch {
-		case character == '\'':
-			quoted.WriteString("''")
-		case character == '\\' || character >= 0x80:
-			prefix = "E'"
-			fmt.Fprintf(&quoted, `\x%02x`, character)
-		default:
-			quoted.WriteByte(character)
-		}
-	}
-	return prefix + quoted.String() + "'"
+	return ""
 }
 
 // parameterSet is a sequence of ParameterStatus messages, one for each name.

@@ -75,7 +75,7 @@ func (s *server) checkReady(runCtx context.Context) error {
 const metricPrefix = "slipstream_router_"
 
 type metrics struct {
-	faults                                                   *prometheus.CounterVec
+	faults, primaryPins                                      *prometheus.CounterVec
 	openedConnections, restorations, exports, refusedClients prometheus.Counter
 }
 
@@ -87,9 +87,11 @@ func newMetrics() metrics {
 		faults: prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "faults_total",
 			Help: "Attempts that a fault has ended, by what followed. Only the actions replay and primary hide it from the client."},
 			[]string{"fault", "action"}),
+		primaryPins: prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "primary_pins_total",
+			Help: "Times that a session has become pinned to its connection to the primary, by the state that has caused it."}, []string{"cause"}),
 		openedConnections: newCounter("opened_connections_total", "Logins on replicas and on the primary."),
 		restorations:      newCounter("restorations_total", "Requests that gave a connection the settings or prepared statements of a session."),
-		exports:           newCounter("exports_total", "Complete reads of a session's state from the primary."),
+		exports:           newCounter("exports_total", "Reads of a session's state from the primary."),
 		refusedClients:    newCounter("refused_clients_total", "Clients that exceeded --max-clients."),
 	}
 	for _, action := range []routing.Action{routing.ActionReplay, routing.ActionInterrupt, routing.ActionFail, routing.ActionClose} {
@@ -100,7 +102,7 @@ func newMetrics() metrics {
 
 func (s *server) newRegistry() *prometheus.Registry {
 	registry, m := prometheus.NewRegistry(), &s.metrics
-	registry.MustRegister(m.faults, m.openedConnections, m.restorations, m.exports, m.refusedClients, statusCollector{s})
+	registry.MustRegister(m.faults, m.primaryPins, m.openedConnections, m.restorations, m.exports, m.refusedClients, statusCollector{s})
 	return registry
 }
 

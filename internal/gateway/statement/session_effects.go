@@ -8,44 +8,86 @@ import (
 // MaxPlaceholderCount bounds the custom parameters that follow a router's session. More pin it.
 const MaxPlaceholderCount = 1024
 
-// maxCallCount bounds SessionEffects.Calls.
-const maxCallCount = 8192
+const (
+	// maxIdentifierCount bounds SessionEffects.Calls and SessionEffects.Identifiers.
+	maxIdentifierCount = 8192
+	// maxInspectedStringSize bounds the string constants of a client's statement that are scanned as SQL.
+	maxInspectedStringSize = 4096
+	// maxNamePartSize is the length at which PostgreSQL truncates each part of the name in a SET command.
+	maxNamePartSize = 63
+	// maxSettingNameSize is below the length at which a store truncates the name in its report of a set_config call.
+	maxSettingNameSize = 127
+)
 
 var (
-	placeholderNamePattern = regexp.MustCompile(`^[a-z0-9_$.]{1,127}$`)
-	setNamePattern         = regexp.MustCompile(`(?i)\b(?:re)?set\s+(?:(?:session|local)\s+)?([\w$."]*\.[\w$."]+)\s*(?:=|;|$|\sto\b|\sfrom\b)`)
-	// computedSetNamePattern matches a SET at the start of a command or a string, if its name is incomplete or follows a comment.
-	computedSetNamePattern = regexp.MustCompile(
-		`(?i)(?:^|['$;\n/]|\b(?:begin|then|else|loop))\s*set\b\s*(?:(?:session|local)\s+)?[\w."]*\s*(?:['$%{+|]|[^\x00-\x7f]|/\*|--|\s\.|\.\s)`)
+	settingNamePattern = regexp.MustCompile(`^[a-z_][a-z0-9_$]{0,62}(\.[a-z0-9_$]{1,63})*$`)
 	// writePattern matches the keyword of a command that writes, or a string that starts with one.
 	writePattern = regexp.MustCompile(`(?i)^(?:e?'|\$\w*\$)?\s*(?:insert|update|delete|merge|truncate|create|alter|drop|refresh|analyze|notify)(?:\s|$)`)
 	// hiddenStateFunctions leave state in a backend that no catalog shows.
-	hiddenStateFunctions = makeSet("setseed dblink_connect dblink_connect_u dblink_open")
+	hiddenStateFunctions = map[string]HiddenState{"setseed": HiddenSeed, "dblink_connect": HiddenLink, "dblink_connect_u": HiddenLink,
+		"dblink_open": HiddenLink}
+	escapeReplacer = strings.NewReplacer(`\\`, `\`, `\'`, `'`, `''`, `'`, `\t`, "\t", `\n`, "\n", `\r`, "\r", `\f`, "\f")
 )
 
-// IsPlainSettingName reports whether a lower-case name needs no quoting in an array or a string.
-func IsPlainSettingName(name string) bool { return placeholderNamePattern.MatchString(name) }
-
-// FindSetCommands returns the custom parameters that the SET and RESET commands of a routine's source name, and whether one may assign another.
-func FindSetCommands(source []byte) (names []string, computesName bool) {
-	for _, match := range setNamePattern.FindAllSubmatch(source, -1) {
-		names = append(names, LowerASCII(strings.ReplaceAll(string(match[1]), `"`, "")))
-	}
-	return names, computedSetNamePattern.Match(source)
+// IsPlainSettingName reports whether a lower-case name needs no quoting in an array or a string, and no truncation in a SET command.
+func IsPlainSettingName(name string) bool {
+	return len(name) <= maxSettingNameSize && settingNamePattern.MatchString(name)
 }
 
-// SessionEffects is what SQL can do to a backend of the primary, as far as no query of that backend shows it.
+// IsCustomSettingName reports whether name has the form of a parameter that is not built in.
+func IsCustomSettingName(name string) bool { return strings.Contains(name, ".") }
+
+// TruncateSettingName returns the parameter that a SET, RESET or SHOW command with the unquoted name addresses.
+func TruncateSettingName(name string) string {
+	if len(name) <= maxNamePartSize {
+		return name
+	}
+	parts := strings.Split(name, ".")
+	for index, part := range parts {
+		parts[index] = part[:min(len(part), maxNamePartSize)]
+	}
+	return strings.Join(parts, ".")
+}
+
+// MayReadSetting is a quick test that is true for all SQL in which AddStatements finds a SHOW or a call of current_setting.
+func MayReadSetting(sql string) bool {
+	lowered := LowerASCII(sql)
+	return strings.Contains(lowered, "current_setting") || strings.Contains(lowered, "show")
+}
+
+// HiddenState is a set of the kinds of a backend's state that no query can read.
+type HiddenState uint8
+
+// The members of HiddenState.
+const (
+	// HiddenSeed is a seeded random generator.
+	HiddenSeed HiddenState = 1 << iota
+	// HiddenLink is a connection of dblink.
+	HiddenLink
+	// HiddenLibrary is the result of LOAD, or of a DO block in another language than PL/pgSQL.
+	HiddenLibrary
+	// HiddenComputedName is a parameter that is assigned for the session under a name that no text has.
+	HiddenComputedName
+	// HiddenUnusualName is a custom parameter whose name fails IsPlainSettingName, or exceeds MaxPlaceholderCount.
+	HiddenUnusualName
+)
+
+// GetHiddenState returns what a call of the function with the lower-case name leaves in its backend.
+func GetHiddenState(functionName string) HiddenState { return hiddenStateFunctions[functionName] }
+
+// SessionEffects is what SQL can do to its backend's session, as far as no query of that backend shows it.
 type SessionEffects struct {
-	// PlaceholderNames are the custom parameters that it may assign, which PostgreSQL cannot list.
-	PlaceholderNames map[string]bool
-	// Calls has the lower-case names of the functions that it may call. HasUnknownCalls is set if there are more.
-	Calls           map[string]bool
-	HasUnknownCalls bool
-	// HasHiddenState is set if it may assign a parameter of another name, seed the random generator, open a dblink, load a library
-	// or run inline code in another interpreter.
-	HasHiddenState bool
-	// MayAssign is set by a command that can assign a parameter for the session, or that has code of its own.
-	MayAssign bool
+	// AssignedNames has the parameters that it may assign, and ReadNames the custom ones that it may read. PostgreSQL cannot list the
+	// custom parameters that no library defines.
+	AssignedNames, ReadNames map[string]bool
+	// AssignedValues has the latest constant that a client's statement has assigned to each of those.
+	AssignedValues map[string]string
+	// ComputesName is set if it may assign a parameter that AssignedNames lacks, at least for its transaction.
+	ComputesName bool
+	HiddenState  HiddenState
+	// Calls has the lower-case identifiers that precede a parenthesis, and Identifiers all of them. HasUnknownIdentifiers is set if there are more.
+	Calls, Identifiers    map[string]bool
+	HasUnknownIdentifiers bool
 	// MayWrite is set by the keyword of a command that writes, in code or at the start of one of its strings.
 	MayWrite bool
 	// HasCopy is set by COPY, and PreparedNames has the statements of PREPARE.
@@ -53,113 +95,226 @@ type SessionEffects struct {
 	PreparedNames []string
 }
 
-// AddStatements includes a client's statements.
-func (e *SessionEffects) AddStatements(sql string, dialect Dialect) {
+// AddStatements includes a client's statements. It returns the calls of set_config that have a parameter as their name or value.
+// The caller passes those to AddAssignment once the parameters are bound.
+func (e *SessionEffects) AddStatements(sql string, dialect Dialect) (unbound []Assignment) {
 	for s := NewScanner(sql, dialect); s.HasNext(); {
-		switch first, lookahead := s.current, s; {
+		first, lookahead := s.current, s
+		switch {
 		case first.isWord("set"), first.isWord("reset"):
 			command := lookahead.classify()
-			e.HasHiddenState = e.HasHiddenState || command.Kind == Refused
-			for _, assignment := range command.Assignments {
-				e.AddSettingName(assignment.Name.Value)
-				e.MayAssign = e.MayAssign || !assignment.IsLocal
+			if command.Kind == Refused && strings.Contains(sql, "&") { // A U&"..." name
+				e.HiddenState |= HiddenUnusualName
 			}
+			for _, assignment := range command.Assignments {
+				e.AddAssignment(assignment)
+			}
+		case first.isWord("show"):
+			lookahead.advance()
+			e.AddReadName(lookahead.acceptSettingName())
 		case first.isWord("prepare"):
 			e.PreparedNames = append(e.PreparedNames, strings.Clone(lookahead.classify().Name))
 		case first.isWord("do"):
-			for e.MayAssign = true; !lookahead.current.endsStatement(); lookahead.advance() {
-				if lookahead.acceptWords("language") {
-					language, _ := lookahead.current.decode()
-					e.HasHiddenState = e.HasHiddenState || language != "plpgsql"
-				} else if code, isDecoded := lookahead.current.decode(); lookahead.current.kind == tokenString {
-					e.HasHiddenState = e.HasHiddenState || !isDecoded
-					e.AddCode(code)
-				}
-			}
-		default:
-			e.HasCopy, e.HasHiddenState = e.HasCopy || first.isWord("copy"), e.HasHiddenState || first.isWord("load")
-			e.MayAssign = e.MayAssign || first.isWord("discard")
+			e.addDoBlock(lookahead)
+		case first.isWord("copy"):
+			e.HasCopy = true
+		case first.isWord("load"):
+			e.HiddenState |= HiddenLibrary
 		}
 		for !s.current.endsStatement() {
-			e.addToken(&s)
+			if s.current.kind == tokenString && len(s.current.text) <= maxInspectedStringSize && !first.isWord("do") {
+				e.addPossibleSQL(s.current)
+			}
+			assignment, isAssignment := e.addToken(&s)
+			switch {
+			case !isAssignment:
+			case !first.isWord("prepare") && (assignment.Name.Parameter != 0 || assignment.Name.IsKnown && assignment.Value.Parameter != 0):
+				unbound = append(unbound, assignment)
+			default:
+				e.AddAssignment(assignment)
+			}
 		}
 	}
+	return unbound
+}
+
+func (e *SessionEffects) addDoBlock(s Scanner) {
+	for ; !s.current.endsStatement(); s.advance() {
+		if s.acceptWords("language") {
+			if language, _ := s.current.decode(); language != "plpgsql" {
+				e.HiddenState |= HiddenLibrary
+			}
+		} else if s.current.kind == tokenString {
+			e.AddCode(s.current.decodeApproximately())
+		}
+	}
+}
+
+// addPossibleSQL includes the parameters that a client's string names, which a function may run as SQL. Most strings are data,
+// so it has no other effect.
+func (e *SessionEffects) addPossibleSQL(constant token) {
+	if !strings.Contains(LowerASCII(constant.text), "set") {
+		return
+	}
+	var found SessionEffects
+	found.AddCode(constant.decodeApproximately())
+	for name := range found.AssignedNames {
+		e.AddReadName(name)
+	}
+	for name := range found.ReadNames {
+		e.AddReadName(name)
+	}
+}
+
+// decodeApproximately returns the value of a string constant, with its numeric escapes unchanged.
+func (t token) decodeApproximately() string {
+	if value, isDecoded := t.decode(); isDecoded {
+		return value
+	}
+	return escapeReplacer.Replace(strings.TrimSuffix(strings.TrimLeft(t.text, "eE")[1:], "'"))
 }
 
 // AddCode includes the source of a routine or a DO block, whose strings may run as SQL.
 func (e *SessionEffects) AddCode(source string) {
-	names, computesName := FindSetCommands([]byte(source))
-	for _, name := range names {
-		e.AddSettingName(name)
-	}
-	e.HasHiddenState = e.HasHiddenState || computesName
-	e.addCalls(source, 0)
+	e.addCode(source, codeContext{isAtCommand: true, runsStrings: strings.Contains(LowerASCII(source), "execute")})
 }
 
-func (e *SessionEffects) addCalls(source string, depth int) {
-	const maxDepth = 4
-	for s := NewScanner(source, Dialect{}); s.current.kind != tokenEnd; e.addToken(&s) {
-		e.MayWrite = e.MayWrite || writePattern.MatchString(s.current.text)
-		if s.current.kind != tokenString || !strings.Contains(s.current.text, "(") {
-			continue
+// codeContext describes where a piece of code occurs.
+type codeContext struct {
+	// depth is the number of string constants around it.
+	depth int
+	// isAtCommand is set if its first token can start a command. It is not for the ' SET ' in 'UPDATE ' || name || ' SET '.
+	isAtCommand bool
+	// runsStrings is set if the routine may have an EXECUTE.
+	runsStrings bool
+}
+
+func (e *SessionEffects) addCode(code string, context codeContext) {
+	var previous token
+	for s, isAtCommand := NewScanner(code, Dialect{}), context.isAtCommand; s.current.kind != tokenEnd; {
+		current := s.current
+		e.MayWrite = e.MayWrite || writePattern.MatchString(current.text)
+		switch {
+		case current.kind == tokenString && context.depth < maxStringDepth:
+			startsExpression := previous.isWord("execute") || previous.isWord("default") || previous.isSymbol('(') || previous.isSymbol('=')
+			e.addCode(current.decodeApproximately(), codeContext{context.depth + 1, startsExpression, context.runsStrings})
+		case isAtCommand && (current.isWord("set") || current.isWord("reset")):
+			e.addSetCommand(s, context)
+		case current.isWord("show"):
+			lookahead := s
+			lookahead.advance()
+			e.AddReadName(lookahead.acceptSettingName())
 		}
-		if code, isDecoded := s.current.decode(); isDecoded && depth < maxDepth {
-			e.addCalls(code, depth+1)
-		} else {
-			e.HasHiddenState = e.HasHiddenState || strings.Contains(LowerASCII(s.current.text), "set_config")
+		if assignment, isAssignment := e.addToken(&s); isAssignment {
+			assignment.Value = Operand{}
+			e.AddAssignment(assignment)
 		}
+		previous = current
+		isAtCommand = current.isSymbol(';') || current.isWord("begin") || current.isWord("then") || current.isWord("else") || current.isWord("loop")
 	}
 }
 
-// addToken consumes the current token.
-func (e *SessionEffects) addToken(s *Scanner) {
-	called := s.current
-	e.MayAssign = e.MayAssign || called.isWord("pg_settings")
-	if s.advance(); !called.isIdentifier() || !s.current.isSymbol('(') {
-		return
+// addSetCommand reads a SET or RESET in code. In a string, its name can continue in a placeholder of format or in the next string.
+func (e *SessionEffects) addSetCommand(s Scanner, context codeContext) {
+	isReset := s.current.isWord("reset")
+	s.advance()
+	hasOnlyKeyword := s.previousEnd == len(s.input)
+	isLocal := !isReset && s.acceptSetScope()
+	name := s.acceptSettingName()
+	isAdjacent := s.previousEnd == s.current.offset
+	isIncomplete := name == "" || strings.HasSuffix(name, ".") || strings.Contains(name, "%") ||
+		isAdjacent && (s.current.isSymbol('%') || s.current.kind == tokenEnd && !isReset)
+	switch {
+	case isAdjacent && s.current.isSymbol('&'):
+		e.HiddenState |= HiddenUnusualName
+	case !isIncomplete:
+		e.AddAssignment(Assignment{Name: makeConstant(name), IsLocal: isLocal})
+	case context.depth > 0 && context.runsStrings && !hasOnlyKeyword:
+		e.AddAssignment(Assignment{IsLocal: isLocal || isReset})
 	}
-	name, _ := called.decode()
-	if name = LowerASCII(name); name == "set_config" {
-		assigned, isLocal := readSetConfigCall(*s)
-		if e.MayAssign = e.MayAssign || !isLocal; assigned != "" {
-			e.AddSettingName(assigned)
-		} else if !isLocal {
-			e.HasHiddenState = true
-		}
-	}
-	e.HasHiddenState = e.HasHiddenState || hiddenStateFunctions[name]
-	e.HasUnknownCalls = !addName(&e.Calls, name, maxCallCount) || e.HasUnknownCalls
 }
 
-// readSetConfigCall returns the first argument if that is a constant, and whether the last one is the constant true.
-func readSetConfigCall(s Scanner) (name string, isLocal bool) {
+// addToken consumes the current token. If that starts a call of set_config, it returns what the arguments reveal.
+func (e *SessionEffects) addToken(s *Scanner) (assignment Assignment, isAssignment bool) {
+	identifier := s.current
+	if s.advance(); !identifier.isIdentifier() {
+		return Assignment{}, false
+	}
+	name, _ := identifier.decode()
+	name = LowerASCII(name)
+	if !addName(&e.Identifiers, name, maxIdentifierCount) {
+		e.HasUnknownIdentifiers = true
+	}
+	if !s.current.isSymbol('(') {
+		return Assignment{}, false
+	}
+	addName(&e.Calls, name, maxIdentifierCount)
+	e.HiddenState |= hiddenStateFunctions[name]
+	switch name {
+	case "set_config":
+		return readSetConfigCall(*s), true
+	case "current_setting":
+		lookahead := *s
+		arguments, _ := lookahead.acceptOperands()
+		e.AddReadName(arguments[0].Value)
+	}
+	return Assignment{}, false
+}
+
+// readSetConfigCall takes the parenthesis after set_config. It finds a last argument true after any expressions.
+func readSetConfigCall(s Scanner) Assignment {
 	const maxTokenCount = 256
 	lookahead := s
-	if assignment, _ := lookahead.acceptSetConfigArguments(); assignment.Name.IsKnown {
-		return assignment.Name.Value, assignment.IsLocal
-	}
-	for depth, count := 0, 0; s.current.kind != tokenEnd && count < maxTokenCount; count++ {
+	assignment, isComplete := lookahead.acceptSetConfigArguments()
+	for depth, count := 0, 0; !isComplete && s.current.kind != tokenEnd && count < maxTokenCount; count++ {
 		current := s.current
 		s.advance()
 		switch lookahead := s; {
 		case current.isSymbol('('):
 			depth++
 		case current.isSymbol(')'):
-			if depth--; depth == 0 {
-				return "", false
-			}
+			depth--
+			isComplete = depth == 0
 		case depth == 1 && current.isSymbol(',') && lookahead.acceptWords("true") && lookahead.current.isSymbol(')'):
-			return "", true
+			assignment.IsLocal = true
 		}
 	}
-	return "", false
+	return assignment
 }
 
-// AddSettingName includes an assignment of the parameter name.
-func (e *SessionEffects) AddSettingName(name string) {
-	if name = LowerASCII(name); name == "seed" ||
-		strings.Contains(name, ".") && (!IsPlainSettingName(name) || !addName(&e.PlaceholderNames, name, MaxPlaceholderCount)) {
-		e.HasHiddenState = true
+// AddAssignment includes one change of a parameter.
+func (e *SessionEffects) AddAssignment(assignment Assignment) {
+	name := LowerASCII(assignment.Name.Value)
+	switch {
+	case !assignment.Name.IsKnown || strings.Contains(name, "%"):
+		if e.ComputesName = true; !assignment.IsLocal {
+			e.HiddenState |= HiddenComputedName
+		}
+	case name == "seed":
+		e.HiddenState |= HiddenSeed
+	case !IsPlainSettingName(name) || !addName(&e.AssignedNames, name, MaxPlaceholderCount):
+		if IsCustomSettingName(name) {
+			e.HiddenState |= HiddenUnusualName
+		}
+	case assignment.Value.IsKnown && !assignment.IsLocal && len(assignment.Value.Value) <= maxNamePartSize:
+		if e.AssignedValues == nil {
+			e.AssignedValues = map[string]string{}
+		}
+		e.AssignedValues[strings.Clone(name)] = assignment.Value.Value
+	}
+}
+
+// AddReadName includes a read of the parameter name, unless that is a built-in one.
+func (e *SessionEffects) AddReadName(name string) {
+	if name = LowerASCII(name); IsCustomSettingName(name) && IsPlainSettingName(name) {
+		addName(&e.ReadNames, name, MaxPlaceholderCount)
+	}
+}
+
+// ForgetIdentifiers empties Calls and Identifiers if they are about to overflow. The caller has evaluated them.
+func (e *SessionEffects) ForgetIdentifiers() {
+	if len(e.Identifiers) > maxIdentifierCount/2 {
+		e.Calls, e.Identifiers, e.HasUnknownIdentifiers = nil, nil, false
 	}
 }
 

@@ -45,10 +45,7 @@ func IsTransactionMode(name string) bool {
 
 // classifySet reads what follows SET.
 func (s *Scanner) classifySet() Statement {
-	isLocal := s.acceptWords("local")
-	if !isLocal {
-		s.acceptWords("session")
-	}
+	isLocal := s.acceptSetScope()
 	if s.acceptWords("transaction", "snapshot") {
 		name, ok := s.current.decode()
 		if !ok || s.current.kind != tokenString {
@@ -77,12 +74,23 @@ func (s *Scanner) classifySet() Statement {
 	return s.classifyAssignment(assignment, "SET")
 }
 
+// acceptSetScope consumes the LOCAL or SESSION that follows SET, unless that word starts the parameter's name.
+func (s *Scanner) acceptSetScope() (isLocal bool) {
+	lookahead := *s
+	isLocal = lookahead.acceptWords("local")
+	if !isLocal && !lookahead.acceptWords("session") || lookahead.current.isSymbol('.') {
+		return false
+	}
+	*s = lookahead
+	return isLocal
+}
+
 func (s *Scanner) acceptSettingName() string {
 	name := &s.settingName
 	if name.start = s.current.offset; s.acceptWords("transaction", "isolation", "level") {
 		name.value = "transaction_isolation"
 	} else {
-		name.value = s.acceptName()
+		name.value = TruncateSettingName(s.acceptName())
 	}
 	name.end = s.previousEnd
 	return name.value

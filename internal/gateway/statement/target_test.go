@@ -1,11 +1,6 @@
 package statement
 
-import (
-	"maps"
-	"slices"
-	"strings"
-	"testing"
-)
+import "testing"
 
 func TestRoutingTargets(t *testing.T) {
 	for expected, queries := range map[Target][]string{
@@ -40,30 +35,6 @@ func TestStatementsThatNeedNoSnapshot(t *testing.T) {
 	}
 }
 
-func TestSessionEffects(t *testing.T) {
-	for sql, expected := range map[string]string{
-		"UPDATE t SET a.b = 'set_config(x, 1, false)'":                      "",
-		"SET LOCAL App.A = 1; SELECT set_config('app.b', f($1), false)":     "app.a app.b",
-		"SELECT set_config($1, f(a, b), true)":                              "",
-		"SELECT set_config($1, f(a, true), false)":                          "hidden",
-		"DO $$BEGIN EXECUTE 'SELECT set_config(''a.c'', $1, false)'; END$$": "a.c",
-		"DO $$BEGIN SET a.d = 1; EXECUTE 'SET a.' || name || ' = 1'; END$$": "a.d hidden",
-		"DO LANGUAGE plperl $$ $_SHARED{a} = 1 $$":                          "hidden",
-		"DO $$BEGIN END$$ LANGUAGE plpgsql":                                 "",
-		"SELECT setseed(0)":                                                 "hidden",
-	} {
-		var effects SessionEffects
-		effects.AddStatements(sql, Dialect{})
-		actual := slices.Sorted(maps.Keys(effects.PlaceholderNames))
-		if effects.HasHiddenState {
-			actual = append(actual, "hidden")
-		}
-		if strings.Join(actual, " ") != expected {
-			t.Errorf("%q: got %q, expected %q", sql, actual, expected)
-		}
-	}
-}
-
 // FuzzRouting checks that the router sends no write to a replica that the gateway would refuse by its text.
 func FuzzRouting(f *testing.F) {
 	f.Add("BEGIN READ ONLY; DO $$SELECT set_config('a.b', '(', true)$$; PREPARE a AS SELECT 1; COPY t FROM STDIN")
@@ -73,8 +44,6 @@ func FuzzRouting(f *testing.F) {
 		for _, nextOffset := range ListControls(sql, Dialect{}) {
 			GetControl(sql[nextOffset:], Dialect{})
 		}
-		(&SessionEffects{}).AddStatements(sql, Dialect{})
-		(&SessionEffects{}).AddCode(sql)
 		for s := NewScanner(sql, Dialect{}); s.HasNext(); {
 			if s.Next().Kind == Refused && routing.Target != TargetPrimary {
 				t.Errorf("%q has the target %d", sql, routing.Target)

@@ -1,0 +1,52 @@
+package router
+
+import (
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+)
+
+// noteEffects precedes the write of a client's messages to the primary.
+func (s *session) noteEffects(messages []byte) {
+	backend, dialect := s.connection.backend, s.getDialect()
+	if unnamed := &s.span.unnamed; !unnamed.isOnConnection && len(unnamed.current) > 0 {
+		backend.noteStatement("", getSourceText(string(unnamed.current)), dialect)
+	}
+	for message := range pgwire.SplitMessages(messages) {
+		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
+		case 'P':
+			name := string(fields.ReadName())
+			if backend.noteStatement(name, string(fields.ReadCString()), dialect); name != "" {
+				backend.noteParsedName(name)
+			}
+		case 'Q':
+			backend.noteStatement("", string(fields.ReadCString()), dialect)
+		case 'B':
+			fields.ReadName()
+			unbound := backend.unboundAssignments[string(fields.ReadName())]
+			for _, assignment := range statement.BindAssignments(unbound, fields.Rest) {
+				backend.effects.AddAssignment(assignment)
+			}
+		}
+	}
+	for _, name := range backend.effects.PreparedNames {
+		backend.noteParsedName(name[:min(len(name), pgwire.MaxNameSize)])
+	}
+	backend.effects.PreparedNames = nil
+	if !s.primary.keepsConnection && (backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]) {
+		s.primary.keepsConnection = true
+		s.server.primary.hasSequenceReaders.Store(true)
+	}
+}
+
+// noteStatement must precede each SQL of the client that the backend gets. name is that of its prepared statement, or empty.
+func (b *primaryBackend) noteStatement(name, sql string, dialect statement.Dialect) {
+	unbound := b.effects.AddStatements(sql, dialect)
+	if len(unbound) == 0 {
+		delete(b.unboundAssignments, name)
+		return
+	}
+	if b.unboundAssignments == nil {
+		b.unboundAssignments = map[string][]statement.Assignment{}
+	}
+	b.unboundAssignments[name] = unbound
+}
