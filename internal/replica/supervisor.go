@@ -154,6 +154,9 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(ctx context.Context, err error) {
+	if store.IsDamaged(err) {
+		s.durablePosition.Store(0) // reportedPosition remains the least that a seed has to reach.
+	}
 	switch {
 	case s.seedCause == nil && !relay.NeedsSeed(err) && !errors.Is(err, description.ErrReseed) && store.IsEnvironmentFault(err):
 		s.keepStore(err)
@@ -163,7 +166,7 @@ func (s *supervisor) handleFailure(ctx context.Context, err error) {
 			s.withdraw(admin.ReplicaStarting, err.Error())
 		}
 	// A full disk causes neither of the next two cases, so they precede it.
-	case s.seedCause == nil && (relay.NeedsSeed(err) || errors.Is(err, errOlderStore) || errors.Is(err, schema.ErrCannotRenumber)):
+	case s.seedCause == nil && (relay.NeedsSeed(err) || errors.Is(err, errOlderStore) || errors.Is(err, schema.ErrCannotRenumber) || errors.Is(err, errStartRejected)):
 		if obstacle := s.checkSeedSource(ctx); obstacle != nil {
 			s.keepStore(fmt.Errorf("%w; %w", err, obstacle))
 		} else {
@@ -281,6 +284,9 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 	return err
 }
 
+// errStartRejected is damage by inference: a fault of the environment can spare an empty store. So the store stays until a seed is possible.
+var errStartRejected = fmt.Errorf("%w", store.ErrDamaged)
+
 // startStore starts a seeded store. It attributes a failure to the data only if an empty store starts.
 func (n *node) startStore(ctx context.Context, beforeRestore func() error) error {
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
@@ -309,7 +315,7 @@ func (n *node) startStore(ctx context.Context, beforeRestore func() error) error
 	}
 	// The first failure may have been a crash during recovery.
 	if err = n.startServer(ctx, n.server); n.isStartRejected(ctx, err) {
-		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+		return fmt.Errorf("%w: %w", errStartRejected, err)
 	}
 	return err
 }

@@ -75,3 +75,25 @@ func TestMisconfigurationKeepsTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreThatCannotStartStaysUntilASeedIsPossible(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: failoverFixture, StoreMedium: storefiles.Disk, ReplicaArguments: []string{"--drain-delay", "0s"}})
+	replica := c.Replicas[0]
+	pgtest.WaitUntil(t, "the replica has a durable position", func() bool { return c.GetReplicaStatus(t, 0).DurableLSN != 0 })
+	directory := filepath.Join(replica.StoreDirectory(), "data", "pg_notify")
+	testsupport.RequireNoError(t, errors.Join(replica.Stop(), c.Relays[0].Stop(), os.Rename(directory, directory+".moved"), os.Truncate(replica.LogPath(), 0), replica.Start()))
+	pgtest.WaitUntil(t, "the replica has judged its store", func() bool {
+		log, _ := os.ReadFile(replica.LogPath())
+		return strings.Contains(string(log), "keeps its store") || strings.Contains(string(log), "has to seed")
+	})
+	if position := c.GetReplicaStatus(t, 0).DurableLSN; position != 0 {
+		t.Errorf("a store that cannot start reports the durable position %s", position)
+	}
+	replica.Kill()
+	testsupport.RequireNoError(t, errors.Join(os.Rename(directory+".moved", directory), c.Relays[0].Start(), replica.Start()))
+	c.CompareTables(t)
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 0 {
+		t.Errorf("the replica has seeded: %s", status.SeedReason)
+	}
+}
