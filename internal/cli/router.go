@@ -43,8 +43,8 @@ func newRouterCommand() *cobra.Command {
 		"maximum number of connections to the primary (default: a quarter of its max_connections)")
 	flags.Var((*countValue)(&config.FallbackLimit), "primary-fallback",
 		"maximum number of reads that run on the primary at once because no replica is fresh enough")
-	addChoiceFlag(flags, &readYourWrites, "read-your-writes", []string{"session", "role"},
-		"whose writes through this router a read includes: its connection's, or those of all connections of its role")
+	addChoiceFlag(flags, &readYourWrites, "read-your-writes", []string{string(router.ScopePool), string(router.ScopeSession), string(router.ScopeRole)},
+		"whose writes through this router a read includes: its role's unless it accepts staleness, its connection's, or always its role's")
 	flags.Func("outage-staleness", "`duration`, such as 10min, by which reads that state no bound may be stale while no replica can be fresh (default off)",
 		func(text string) (err error) {
 			config.OutageStaleness, err = parseOutageStaleness(text)
@@ -69,13 +69,13 @@ func newRouterCommand() *cobra.Command {
 		for index, url := range config.RelayURLs {
 			config.RelayURLs[index] = normalizeURL(url)
 		}
-		config.Logger, config.SharesRoleWrites = log.newLogger(command), readYourWrites == "role"
+		config.Logger, config.WriteScope = log.newLogger(command), router.WriteScope(readYourWrites)
 		var err error
 		primary.logger = config.Logger
 		if config.PrimaryDSN, err = primary.readOptionalDSN(); err != nil {
 			return err
 		}
-		if config.PrimaryDSN == "" && (config.FallbackLimit > 0 || config.SharesRoleWrites) {
+		if config.PrimaryDSN == "" && (config.FallbackLimit > 0 || config.WriteScope == router.ScopeRole) {
 			return newUsageError("--primary-fallback and --read-your-writes role need --primary")
 		}
 		if config.PrimaryPoolSize > 0 && config.PrimaryPoolSize <= config.FallbackLimit {

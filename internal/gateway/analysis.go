@@ -105,7 +105,7 @@ func (s *session) isPreparingWrite(executed *statement.Statement) bool {
 
 // waitForDefinitions precedes a request that reads definitions but no rows, and returns its requirements.
 func (s *session) waitForDefinitions() *queryRequirements {
-	if !s.readSettings() {
+	if !s.awaitRoleWrite() || !s.readSettings() {
 		return nil
 	}
 	requirements := newQueryRequirements()

@@ -118,7 +118,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if current := s.block.Load(); current != nil && current.hasUncheckedEffects && !s.verifyBlock() {
 		return false
 	}
-	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
+	if next = s.resolveExecute(next); !s.awaitRoleWrite() || !s.readSettings() {
 		return false
 	}
 	s.pinDefaultMaxStaleness()

@@ -30,7 +30,7 @@ type preparedStatement struct {
 }
 
 func (p *preparedStatement) getSize() int {
-	return entrySize + len(p.Text) + 4*len(p.Words) + len(p.Name) + len(p.CopyTable) + len(p.Definition) + len(p.parameterTypes) + measureAssignments(p.Assignments)
+	return entrySize + len(p.Text) + 4*len(p.Words) + 8*len(p.References) + len(p.Name) + len(p.CopyTable) + len(p.Definition) + len(p.parameterTypes) + measureAssignments(p.Assignments)
 }
 
 // portal is what the gateway remembers of a client's Bind.

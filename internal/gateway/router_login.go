@@ -58,11 +58,12 @@ func (s *session) acceptRouter(startup *pgwire.Startup) bool {
 	case !peer.UsesTLS() && !peer.Address.IsLoopback():
 		s.abort(pgwire.NewError(errRouterDenied.Code, "the replica requires TLS for routers on other hosts"))
 	case hello.Purpose == routerlink.PurposeMonitor:
-		s.serveMonitor(hello.AdminURL)
+		s.serveMonitor(hello)
 	case hello.Purpose != routerlink.PurposeAuthenticate && hello.Purpose != routerlink.PurposeSession || hello.Client.Address == nil:
 		s.abort(pgwire.ErrMalformedMessage)
 	default:
 		s.login.peer, s.statements.changedNames = hello.Client, map[string]bool{}
+		s.dialect.ListsReferences = true
 		s.router = routerSession{hello: hello, permits: make(chan struct{}, 1), settingChanges: settingChanges{hasChangedSettings: true}}
 		// It is read before the verifier, so that an old password never earns the ticket of a new one.
 		if getPassword := s.server.config.Routers.GetLocalPassword; getPassword != nil {

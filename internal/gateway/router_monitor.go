@@ -23,8 +23,9 @@ const (
 
 // routerState is what the sessions of all routers share.
 type routerState struct {
-	token    *textfile.Reloader[string]
-	routines routineCache
+	token     *textfile.Reloader[string]
+	routines  routineCache
+	allowlist allowlistCache
 
 	mutex sync.Mutex
 	// adminURLs has an element for each open monitor, and waiters the routed sessions that wait for a snapshot, by process ID.
@@ -68,9 +69,11 @@ func (s *session) noteWait(isWaiting bool) {
 }
 
 // serveMonitor answers a router's probes. At a shutdown it outlasts the sessions, which the router would otherwise give up.
-func (s *session) serveMonitor(adminURL string) {
+func (s *session) serveMonitor(hello routerlink.Hello) {
 	server, reader := s.server, pgwire.NewMessageReader(s.client, monitorBufferSize)
-	defer server.routers.addMonitor(admin.ResolveWildcardHost(adminURL, s.login.peer.Address.String()))()
+	defer server.routers.addMonitor(admin.ResolveWildcardHost(hello.AdminURL, s.login.peer.Address.String()))()
+	var shortcuts shortcutSender
+	defer shortcuts.loads.Wait()
 	for probedAt := time.Now(); s.fatalError == nil && time.Since(probedAt) < routerSilenceTimeout; {
 		if server.isDraining.Load() && len(server.listSessions()) == 0 {
 			return
@@ -83,7 +86,11 @@ func (s *session) serveMonitor(adminURL string) {
 			return
 		case message[0] == routerlink.TypeProbe:
 			probedAt = time.Now()
-			s.clientOutput = routerlink.AppendJSON(s.clientOutput, routerlink.TypeStatus, server.getRouterStatus())
+			status := server.getRouterStatus()
+			if hello.HasPrimary {
+				status.Shortcuts = shortcuts.getChange(server)
+			}
+			s.clientOutput = routerlink.AppendJSON(s.clientOutput, routerlink.TypeStatus, status)
 			s.flushClient()
 		case message[0] == routerlink.TypePermit:
 			fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
@@ -106,7 +113,7 @@ func (s *Server) getRouterStatus() routerlink.Status {
 		Forks: history.Forks, HeartbeatSilence: s.config.Publisher.GetHeartbeatSilence(),
 		SeedID: int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
 		Point: routerlink.Point{History: history.History, Position: published.Position, StartTime: history.StartTime}}
-	status.HasPrimaryTypeOIDs = s.hasPrimaryTypeOIDs()
+	status.HasPrimaryTypeOIDs, status.AcceptsConditions = s.hasPrimaryTypeOIDs(), true
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness
 	}

@@ -35,11 +35,14 @@ type routerSession struct {
 	hasUnknownStatements bool
 	// statementsWithoutSource holds the names of the prepared statements whose text is unknown.
 	statementsWithoutSource map[string]bool
+	// conditions is the latest routerlink.TypeAttach or routerlink.TypeConditions, which has arrived at conditionsAt.
+	conditions   routerlink.Attach
+	conditionsAt time.Time
 	settingChanges
 	routedClient
 
 	// These describe the requests since the last report.
-	lacksSnapshot, awaitsTableCopy, awaitsDeferredChanges, hasReadCatalog, hasReadTypes bool
+	lacksSnapshot, awaitsTableCopy, awaitsDeferredChanges, hasReadCatalog, hasReadTypes, hasReadRowLocation bool
 }
 
 func (r *routerSession) isActive() bool { return r.hello.Purpose == routerlink.PurposeSession }
@@ -53,6 +56,11 @@ func (s *session) handleRouterMessage(message []byte) {
 			s.abort(pgwire.ErrMalformedMessage)
 		} else {
 			s.attachSession(attach)
+		}
+	case routerlink.TypeConditions:
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
+		if s.router.conditions, s.router.conditionsAt = routerlink.ReadAttach(&fields), time.Now(); fields.IsMalformed {
+			s.abort(pgwire.ErrMalformedMessage)
 		}
 	case routerlink.TypeOutage:
 		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
@@ -76,7 +84,8 @@ func (s *session) attachSession(attach routerlink.Attach) {
 	if !s.admitAddress(attach.Client.Addr()) {
 		return
 	}
-	for _, wait := range []func(routerlink.Attach) error{s.waitForLineage, s.waitForPoint, s.waitForWrite} {
+	s.router.conditions, s.router.conditionsAt = attach, time.Now()
+	for _, wait := range []func(routerlink.Attach) error{s.waitForLineage, s.waitForPoint} {
 		if err := wait(attach); err != nil {
 			s.abort(s.convertAttachError(err))
 			return
@@ -185,6 +194,9 @@ func containsAnyWord(words, candidates []statement.TokenHash) bool {
 // noteRoutedStatement precedes the execution of a forwarded statement, and reports whether it may run.
 func (s *session) noteRoutedStatement(next *statement.Statement, assignments []statement.Assignment) bool {
 	r := &s.router
+	if !s.checkAllowlist(next) {
+		return false
+	}
 	r.noteAssignments(assignments)
 	if next.Kind != statement.Query {
 		return true
@@ -198,7 +210,7 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 			executed.Command == statement.CommandPrepare || executed.Command == statement.CommandExecute
 	}
 	found := s.block.Load().latestEffects
-	return s.checkPrimaryEffects(next, found) && s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
+	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
 }
 
 // waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.
@@ -230,7 +242,7 @@ func (s *session) reportToRouter() {
 		return
 	}
 	report := routerlink.Report{Failure: s.classifyFailure(), HasReadCatalog: r.hasReadCatalog, HasReadTypes: r.hasReadTypes}
-	report.NeedsPrimary = s.needsPrimary()
+	report.NeedsPrimary, report.HasReadRowLocation, r.hasReadRowLocation = s.needsPrimary(), r.hasReadRowLocation, false
 	r.lacksSnapshot, r.awaitsTableCopy, r.awaitsDeferredChanges, r.hasReadCatalog, r.hasReadTypes = false, false, false, false, false
 	r.hasLocalSettings = r.hasLocalSettings && s.transaction.isExplicit
 	if r.hasChangedSettings && !s.transaction.isExplicit {

@@ -39,24 +39,6 @@ func (s *session) checkTransactionModes(next *statement.Statement) bool {
 	return !s.hasError
 }
 
-// checkPrimaryEffects refuses the statements outside a transaction that would succeed here, but with another result than on the primary.
-func (s *session) checkPrimaryEffects(query *statement.Statement, found statementEffects) bool {
-	switch {
-	case !s.router.hello.HasPrimary || s.transaction.isExplicit:
-	case found&catchesErrors != 0 && (found&(namesWrite|computesSQL) != 0 || s.mayCallNativeCode(query)):
-		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot run a statement on a replica whose exception handler could hide a refused write"))
-	case mayReadSequence(found):
-		s.fail(pgwire.NewError(pgerrcode.FeatureNotSupported, "only the primary has the exact value of a sequence"))
-	}
-	return !s.hasError
-}
-
-// mayCallNativeCode reports whether query can reach a volatile function in C, whose writes no word shows.
-func (s *session) mayCallNativeCode(query *statement.Statement) bool {
-	routines := s.loadRoutines()
-	return routines != nil && routines.reachesNativeCode(s.resolveExecute(query))
-}
-
 // waitForLineage gives the replica time to learn of a restart or a failover of the primary, after which the session has written.
 func (s *session) waitForLineage(attach routerlink.Attach) error {
 	isBehind := func() bool {
@@ -73,6 +55,26 @@ func (s *session) waitForLineage(attach routerlink.Attach) error {
 		}
 		return context.Cause(ctx)
 	})
+}
+
+// awaitRoleWrite precedes a request that reads definitions or takes the transaction's snapshot. It fails the group unless the
+// published snapshot contains the write of the router's conditions.
+func (s *session) awaitRoleWrite() bool {
+	r := &s.router
+	if r.conditions.WriteAge == 0 || s.block.Load().hasTransactionSnapshot() {
+		return !s.hasError
+	}
+	if !s.readSettings() || r.conditions.IsWriteOptional && s.settings.values[0] != unstatedStaleness {
+		return !s.hasError
+	}
+	awaited := r.conditions
+	awaited.WriteAge += time.Since(r.conditionsAt)
+	if err := s.waitForWrite(awaited); err != nil {
+		s.fail(s.noteRefusal(err))
+	} else {
+		r.conditions.WriteAge = 0
+	}
+	return !s.hasError
 }
 
 // waitForWrite waits for the position of attach.Write. If that is unknown or from another run of the primary, it waits for a

@@ -19,6 +19,7 @@ func makeSQLStatement(words []statement.TokenHash, commands statement.CodeComman
 func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
 	s.notePreparedStatement(prepare)
 	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
+	prepared.References = prepare.References
 	if s.router.isActive() && prepare.Text != "" {
 		prepared.source = string(pgwire.AppendMessage(nil, 'Q', prepare.Text, pgwire.Terminator))
 		s.recordAnalysisSettings(prepared)
@@ -49,6 +50,7 @@ func (s *session) refreshStatements() bool {
 		name, isFromSQL, text := values[0], values[1] == "t", values[2]
 		if isFromSQL {
 			existing[name] = makeSQLStatement(statement.AppendNameTokens(s.dialect.ListWords(text), text), s.dialect.FindPreparedCommands(text), escapedNamePattern.MatchString(text))
+			existing[name].References = statement.ListReferences(text, statement.TextStatement, s.dialect)
 		} else if parsed := s.statements.entries[name]; parsed != nil {
 			existing[name] = parsed
 		}
@@ -80,6 +82,7 @@ func (s *session) resolveExecute(query *statement.Statement) *statement.Statemen
 		return query
 	}
 	resolved.Words = slices.Concat(query.Words, executed.Words)
+	resolved.References = slices.Concat(query.References, executed.References)
 	resolved.CodeCommands |= executed.CodeCommands
 	resolved.HidesNames = query.HidesNames || executed.HidesNames
 	if executed.Command != statement.CommandOther {

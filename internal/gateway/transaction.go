@@ -57,7 +57,9 @@ func (s *session) admitStatement(next *statement.Statement) bool {
 }
 
 func (s *session) checkRefusal(next *statement.Statement) bool {
-	if next.RefusalCode != "" {
+	if next.RefusalCode == pgerrcode.ReadOnlySQLTransaction && s.transaction.isFailed {
+		s.fail(pgwire.ErrInFailedTransaction)
+	} else if next.RefusalCode != "" {
 		s.fail(&pgwire.Error{Code: next.RefusalCode, Message: next.RefusalMessage})
 	}
 	return !s.hasError
@@ -226,6 +228,9 @@ func (s *session) extendPrologue(executed command) {
 func (s *session) executeLocally(next *statement.Statement) {
 	t := &s.transaction
 	tag := next.Tag
+	if !s.checkTransactionModes(next) {
+		return
+	}
 	if next.Serializable {
 		s.warn(pgwire.NewError(pgerrcode.Warning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
 	}

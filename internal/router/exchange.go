@@ -54,6 +54,8 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 	}
 	if span.output = span.output[:0]; hasAttach {
 		span.output = s.appendAttach(span.output, span.attach)
+	} else if index > 0 {
+		span.output = s.appendConditions(span.output)
 	}
 	span.output = span.unnamed.appendRequest(span.output, span.getRequest(index), span.isSkipping)
 	if err := e.write(span.output); err != nil {
@@ -358,6 +360,11 @@ func (e *exchange) deliverResponses(now time.Time) error {
 func (e *exchange) checkResponses(isIdle bool) error {
 	if e.session.span.responses.isVerifying() {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+	}
+	if e.report.Failure == routerlink.FailureNone && !e.report.NeedsPrimary {
+		if err := e.repeatLocalError(isIdle); err != nil {
+			return err
+		}
 	}
 	kind, isRefusal := refusalFaults[e.report.Failure]
 	if !isRefusal && e.report.NeedsPrimary {

@@ -39,6 +39,8 @@ type replica struct {
 	permits          chan uint32
 	sessionCount     atomic.Int64
 	transactionCount atomic.Uint64
+	// acceptsConditions is that of its latest routerlink.Status.
+	acceptsConditions atomic.Bool
 	// answering is a context that ends when the replica stops answering probes.
 	answering atomic.Pointer[context.Context]
 	health    health // guarded by the fleet's mutex
@@ -115,7 +117,8 @@ func (r *replica) wakeWhileSilent(stop <-chan struct{}) {
 func (m *monitor) exchangeProbes(ctx context.Context) error {
 	dialCtx, cancel := context.WithTimeout(ctx, reconnectIntervals*probeInterval)
 	defer cancel()
-	c, err := m.server.dialReplica(dialCtx, m.replica, nil, routerlink.Hello{Purpose: routerlink.PurposeMonitor, AdminURL: m.server.adminURL})
+	c, err := m.server.dialReplica(dialCtx, m.replica, nil, routerlink.Hello{Purpose: routerlink.PurposeMonitor, AdminURL: m.server.adminURL,
+		HasPrimary: m.server.primary != nil})
 	if err != nil {
 		return err
 	}
@@ -180,6 +183,9 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 	r, now := m.replica, time.Now()
 	if status.Revision < routerlink.Revision {
 		status.Reason = "its release is older than the router's"
+	}
+	if r.acceptsConditions.Store(status.AcceptsConditions); status.Shortcuts != nil && m.server.primary != nil {
+		m.server.primary.noteShortcuts(&status)
 	}
 	if r.getAnsweringContext().Err() != nil {
 		answering, cancel := context.WithCancel(context.Background())

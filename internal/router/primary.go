@@ -25,6 +25,7 @@ type primaryServer struct {
 	route         *replica
 	access        routing.PrimaryAccess
 	routines      atomic.Pointer[routineEffects]
+	shortcuts     atomic.Pointer[shortcuts]
 	fallbackCount atomic.Uint64
 	// hasSequenceReaders is set once a client has used currval or lastval. Others are then likely to follow an INSERT with one.
 	hasSequenceReaders atomic.Bool
@@ -52,7 +53,7 @@ func newPrimaryServer(config Config) (*primaryServer, error) {
 func (p *primaryServer) newSession(role string) *primarySession {
 	writes, _ := p.roleWrites.LoadOrStore(role[:min(len(role), pgwire.MaxNameSize)], &routing.RoleWrites{})
 	session := &primarySession{roleWrites: writes.(*routing.RoleWrites), needsAttach: true}
-	session.awaitedWrite, session.awaitedWriteAt = session.roleWrites.GetLatest()
+	session.loginWrite.point, session.loginWrite.at = session.roleWrites.GetLatest()
 	return session
 }
 

@@ -194,7 +194,7 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 			p.roleWrites.NoteCommit(point, readAt, time.Now())
 		}
 	}
-	readsFirst := mayHaveWritten && s.server.config.SharesRoleWrites
+	readsFirst := mayHaveWritten && s.server.config.WriteScope != ScopeSession
 	if status == 'I' {
 		p.held, c.hasUnnamedStatement = s.setConnection(nil), s.span.unnamed.isOnConnection
 		c.replica.transactionCount.Add(1)

@@ -35,7 +35,7 @@ func (s *session) routeRequest() error {
 		fleet, now := s.server.fleet.view.Load().states, time.Now()
 		if found.Target == statement.TargetCatalog && s.getOutageStaleness() > 0 { // The primary's position would bind the later reads.
 			found.Target = statement.TargetReplica
-		} else if s.span.readsNoData && s.routing.IsDelayedOnReplicas(fleet, s.getAwaitedWriteTime(), now) {
+		} else if s.span.readsNoData && s.routing.IsDelayedOnReplicas(fleet, s.getAwaitedWrite().at, now) {
 			found.Target = statement.TargetCatalog
 		}
 		if !s.routing.Route(found.Target, fleet, now) {
@@ -80,8 +80,8 @@ func (s *session) canPrepareOnReplica() bool {
 // classifyRequests reads the SQL in messages, and that of the prepared statements which they use.
 func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 	p, dialect := s.primary, s.getDialect()
-	if routines := s.server.primary.routines.Load(); routines != nil {
-		found.WritingNames = routines.writingNames
+	if known := s.server.primary.shortcuts.Load(); known != nil {
+		found.WritingCalls = known.writingCalls
 	}
 	addStatement := func(name string, isExecuted bool) {
 		found.NeedsSnapshot = found.NeedsSnapshot || s.routing.IsBoundToPrimary() // Only the primary may know the statement.
@@ -155,48 +155,6 @@ func hideStandby(message []byte) []byte {
 		return pgwire.AppendMessage(nil, 'S', string(name), pgwire.Terminator, "off", pgwire.Terminator)
 	}
 	return message
-}
-
-// isAttachDue reports whether the session must see more than its latest Attach has asked for.
-func (s *session) isAttachDue() bool {
-	p := s.primary
-	if p == nil || p.needsAttach || !s.server.config.SharesRoleWrites {
-		return p != nil && p.needsAttach
-	}
-	_, latestAt := p.roleWrites.GetLatest()
-	return !latestAt.Equal(p.awaitedWriteAt)
-}
-
-// getAwaitedWriteTime returns when the role has made the latest write that the session must see, or zero.
-//
-// Many programs write on one connection and read on their next one. So a session also waits for its role's writes before its
-// login, unless it accepts stale reads by a bound of its own or by the outage policy.
-func (s *session) getAwaitedWriteTime() time.Time {
-	p := s.primary
-	if s.server.config.SharesRoleWrites {
-		_, latestAt := p.roleWrites.GetLatest()
-		return latestAt
-	} else if s.routing.HasStatedStaleness() || s.getOutageStaleness() > 0 {
-		return time.Time{}
-	}
-	return p.awaitedWriteAt
-}
-
-// addWrites makes attach wait for the writes that the session must see. The client has not asked for a replica, so that
-// wait is as long as the one for a connection.
-func (s *session) addWrites(attach *routerlink.Attach) {
-	p, config := s.primary, &s.server.config
-	if p.needsAttach = false; config.SharesRoleWrites {
-		p.awaitedWrite, p.awaitedWriteAt = p.roleWrites.GetLatest()
-	} else {
-		p.awaitedWriteAt = s.getAwaitedWriteTime()
-	}
-	if !p.awaitedWriteAt.IsZero() {
-		attach.Write, attach.WriteAge = p.awaitedWrite, max(time.Since(p.awaitedWriteAt), time.Nanosecond)
-	}
-	if attach.WriteAge != 0 || s.routing.HasSeenPrimary() {
-		attach.WaitTimeout = config.ConnectTimeout
-	}
 }
 
 // divertToPrimary returns a fault with cause if the span can start again on the primary, and else nil.

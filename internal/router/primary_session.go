@@ -45,9 +45,11 @@ type primarySession struct {
 	// needsAttach is set from the login, and from a span on the primary, to the next Attach.
 	needsAttach bool
 	roleWrites  *routing.RoleWrites
-	// awaitedWrite and awaitedWriteAt are its state at the login, or with Config.SharesRoleWrites at the latest Attach.
-	awaitedWrite   routerlink.Point
-	awaitedWriteAt time.Time
+	// loginWrite is its state at the login.
+	loginWrite roleWrite
+	// attachedWriteAt and hasAttachedPreference are the conditions that the session has sent last.
+	attachedWriteAt       time.Time
+	hasAttachedPreference bool
 
 	loginIsolation string
 }

@@ -25,7 +25,7 @@ type fault struct {
 func (f *fault) Error() string { return fmt.Sprintf("%s: %v", f.kind, f.cause) }
 
 var errOtherTypeOIDs = &pgwire.Error{Code: pgerrcode.AdminShutdown,
-	Message: "terminating connection because the session has read OIDs of types, which differ on the remaining replicas",
+	Message: "terminating connection because the session has read OIDs of types or values of ctid, which differ on the remaining replicas",
 	Hint:    "Connect again. 'slipstream status' shows the replicas that need a seed to get the primary's OIDs."}
 
 // serveRequest gets the span's last request answered. It returns an error if the session has to end.

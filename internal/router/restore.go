@@ -25,7 +25,7 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 		attach.Seen, attach.SeenAge = s.routing.Seen, time.Since(s.routing.SeenAt)
 	}
 	if attach.Client = s.peer.GetAddrPort(); s.primary != nil {
-		s.addWrites(&attach)
+		s.addConditions(&attach)
 	}
 	return attach.AppendMessage(output)
 }

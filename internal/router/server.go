@@ -87,10 +87,9 @@ type Config struct {
 	PrimaryPoolSize int
 	// FallbackLimit bounds the reads that run on the primary at once because no replica is fresh enough.
 	FallbackLimit int
-	// SharesRoleWrites makes a read include the writes of all the router's sessions with its role, and not only its own.
-	// Under constant writes every read then waits for replication, so it is off unless an application's pool needs it.
-	// journal/decisions/router/writes.md has its cost.
-	SharesRoleWrites bool
+	// WriteScope selects whose writes a read includes. The zero value is ScopePool.
+	// journal/decisions/router/read-your-writes.md has its cost.
+	WriteScope WriteScope
 	// OutageStaleness, unless it is zero, bounds the reads that state no bound while no replica can be fresh.
 	OutageStaleness time.Duration
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted.

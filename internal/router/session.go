@@ -153,7 +153,7 @@ func (s *session) beginRequest() {
 	if s.span.isAtGroupStart() {
 		s.isCanceled.Store(false)
 	}
-	if s.span.isFull() {
+	if s.span.isFull(s.routing.CanMoveToPrimary()) {
 		s.routing.NoteTruncation(s.span.truncate())
 	}
 	s.routing.BeginRequest()

@@ -74,7 +74,13 @@ func (s *span) recycle() {
 
 func (s *span) isAtGroupStart() bool { return s.groupIndex == len(s.requests) && !s.hasTruncatedGroup }
 
-func (s *span) isFull() bool { return len(s.messages) > maxSpanSize }
+// isFull allows one further message of any size while the span can move to the primary, because a large Bind precedes its Execute.
+func (s *span) isFull(canMove bool) bool {
+	if canMove {
+		return len(s.messages) > maxSpanSize+pgwire.MaxMessageSize
+	}
+	return len(s.messages) > maxSpanSize
+}
 
 func (s *span) addMessage(message []byte) { s.messages = append(s.messages, message...) }
 

@@ -40,7 +40,7 @@ func testPgbenchWrites(t *testing.T, e *environment) {
 	}
 	e.cluster.WaitUntilCaughtUp(t)
 	if !pgtest.QueryValue[bool](t, clustertest.Connect(t, url),
-		"SELECT pg_is_in_recovery() AND count(*) = 600 AND sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history") {
+		"SELECT (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL) AND count(*) = 600 AND sum(delta) = (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history") {
 		t.Error("a replica does not have each of pgbench's transactions once")
 	}
 }
@@ -48,7 +48,7 @@ func testPgbenchWrites(t *testing.T, e *environment) {
 func testPgxWrites(t *testing.T, e *environment) {
 	for _, mode := range []string{"cache_statement", "cache_describe", "describe_exec", "exec", "simple_protocol"} {
 		conn, ctx := clustertest.Connect(t, e.replica.getURL()+"&target_session_attrs=read-write&default_query_exec_mode="+mode), t.Context()
-		const insert, count = "INSERT INTO note VALUES ($1, $2)", "SELECT count(*), pg_is_in_recovery() FROM note WHERE client = $1"
+		const insert, count = "INSERT INTO note VALUES ($1, $2)", "SELECT count(*), (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL) FROM note WHERE client = $1"
 		for number := 0; number < 20; number += 4 {
 			_, err := conn.Exec(ctx, insert, mode, number)
 			testsupport.RequireNoError(t, err)

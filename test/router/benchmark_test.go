@@ -18,7 +18,7 @@ import (
 func BenchmarkReadYourWrites(b *testing.B) {
 	const writerCount, writeInterval = 4, 4 * time.Millisecond
 	const update = "UPDATE item SET name = $2 WHERE id = $1"
-	scopes := []string{"session", "role"}
+	scopes := []string{"session", "pool"}
 	c := clustertest.Start(b, clustertest.Options{Fixture: fixture, ReplicaCount: 2, RouterCount: len(scopes), RoutesWrites: true,
 		ConfigureNode: func(config *cluster.NodeConfig) {
 			if config.Role == cluster.RoleRouter {
@@ -50,7 +50,7 @@ func BenchmarkReadYourWrites(b *testing.B) {
 							testsupport.RequireNoError(b, err)
 							durations["write"], startedAt = append(durations["write"], time.Since(startedAt)), time.Now()
 						}
-						name := pgtest.QueryValue[string](b, conn, "SELECT name FROM item WHERE id = 1 AND pg_is_in_recovery()")
+						name := pgtest.QueryValue[string](b, conn, "SELECT name FROM item WHERE id = 1 AND (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL)")
 						if durations["read"] = append(durations["read"], time.Since(startedAt)); hasOwnWrite && name != written {
 							b.Fatalf("read %q after writing %q", name, written)
 						}

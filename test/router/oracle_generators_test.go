@@ -18,9 +18,7 @@ var pendingGenerators = []string{
 	"statements in code",
 	"locks",
 	"closed cursors",
-	"identifiers",
 	"faults",
-	"hidden write",
 	"hidden seed",
 }
 

@@ -52,7 +52,7 @@ const writeFixture = `
 	CREATE FUNCTION assign(name text) RETURNS text LANGUAGE sql AS 'SELECT set_config(''computed.'' || name, name, false)';`
 
 // onReplica is a read whose result tells where it has run.
-const onReplica = "SELECT pg_is_in_recovery()"
+const onReplica = "SELECT current_setting('slipstream_gateway.is_routed', true) IS NOT NULL"
 
 func TestWrites(t *testing.T) {
 	t.Parallel()

@@ -76,6 +76,8 @@ type Statement struct {
 	TakesNoSnapshot bool
 	// Words holds the words of a Query.
 	Words []TokenHash
+	// References is the result of ListReferences, if the dialect asks for it.
+	References []Reference
 	// CodeCommands is the result of FindCommands for a Query.
 	CodeCommands CodeCommands
 	// HidesNames is set for a Query that may spell a name with escapes, so that Words lacks it.
@@ -127,6 +129,8 @@ type Dialect struct {
 	// BackslashEscapes is set when standard_conforming_strings is off.
 	BackslashEscapes bool
 	Encoding         Encoding
+	// ListsReferences makes a Scanner set Statement.References.
+	ListsReferences bool
 }
 
 // NewScanner returns a Scanner for sql.
@@ -161,6 +165,9 @@ func (s *Scanner) Next() Statement {
 	}
 	if statement.TakesNoSnapshot {
 		s.renameSetting(&statement, offset)
+	}
+	if s.dialect.ListsReferences && statement.Kind.IsForwarded() {
+		statement.References = ListReferences(s.input[offset:s.current.offset], TextStatement, s.dialect)
 	}
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
@@ -310,8 +317,10 @@ func (s *Scanner) classifyExplain() Statement {
 	return s.scanQuery(Statement{HasEffects: true})
 }
 
+const writeRefusalCode = "25006"
+
 func refuseWrite(command string) Statement {
-	return Statement{Kind: Refused, RefusalCode: "25006", RefusalMessage: "cannot execute " + command + " in a read-only transaction on a replica"}
+	return Statement{Kind: Refused, RefusalCode: writeRefusalCode, RefusalMessage: "cannot execute " + command + " in a read-only transaction on a replica"}
 }
 
 func (s *Scanner) refuseSyntax() Statement {

@@ -16,8 +16,8 @@ const (
 
 // Routing is what a router needs to know of some statements before it sends them.
 type Routing struct {
-	// WritingNames is an input: the lower-case names of further functions that need the primary.
-	WritingNames map[string]bool
+	// WritingCalls is an input: the references with UseCall of further functions that need the primary.
+	WritingCalls map[Reference]bool
 	Target       Target
 	// NeedsSnapshot is set unless the statements read no data and name no setting of Slipstream, so that any server can run them.
 	NeedsSnapshot bool
@@ -130,7 +130,7 @@ func (r *Routing) classifyName(previous, name, next token, isShown bool) Target 
 	switch {
 	case name.kind == tokenWord && primaryKeywords[string(lowered)] && !previous.isSymbol('.'):
 		return TargetPrimary
-	case next.isSymbol('(') && (primaryFunctions[string(lowered)] || r.WritingNames[string(lowered)]):
+	case next.isSymbol('(') && (primaryFunctions[string(lowered)] || r.WritingCalls[MakeReference(UseCall, name.text)]):
 		r.ReadsSequenceState = r.ReadsSequenceState || string(lowered) == "currval" || string(lowered) == "lastval"
 		return TargetPrimary
 	case isShown && (standbySettings[string(lowered)] || name.isWord("isolation")), catalogNames[string(lowered)],

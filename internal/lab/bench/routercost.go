@@ -111,7 +111,7 @@ func (r *run) measureReadsAfterWrites(duration time.Duration) error {
 				return err
 			}
 			startedAt := time.Now()
-			if err := conn.QueryRow(r.ctx, latestMarkerSQL+" WHERE pg_is_in_recovery()").Scan(&read); err != nil {
+			if err := conn.QueryRow(r.ctx, latestMarkerSQL+" WHERE (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL)").Scan(&read); err != nil {
 				return err
 			}
 			if latencies = append(latencies, time.Since(startedAt)); read != written {

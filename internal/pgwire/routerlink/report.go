@@ -43,6 +43,8 @@ type Report struct {
 	IsPrivate bool
 	// HasReadCatalog is set if a query may have returned the replica's own OIDs, and HasReadTypes if those of types.
 	HasReadCatalog, HasReadTypes bool
+	// HasReadRowLocation is set if a query may have used ctid, whose values are valid only on this store.
+	HasReadRowLocation bool
 	// HasSettings is set if Settings and MaxStaleness replace the earlier ones. That happens only outside a transaction.
 	HasSettings  bool
 	Settings     Settings
@@ -70,7 +72,7 @@ type Definition struct {
 // AppendMessage appends TypeReport.
 func (r *Report) AppendMessage(output []byte) []byte {
 	message := append(beginMessage(output, TypeReport), byte(r.Failure),
-		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings, r.NeedsPrimary))
+		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings, r.NeedsPrimary, r.HasReadRowLocation))
 	if r.HasSettings {
 		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
 	}
@@ -83,7 +85,8 @@ func (r *Report) AppendMessage(output []byte) []byte {
 // ReadReport reads the body of TypeReport.
 func ReadReport(fields *pgwire.FieldReader) Report {
 	r := Report{Failure: Failure(fields.ReadUint8())}
-	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings, &r.NeedsPrimary)
+	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings, &r.NeedsPrimary,
+		&r.HasReadRowLocation)
 	if r.HasSettings {
 		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/gateway/allowlist"
 	"slipstream/internal/pgwire"
 )
 
@@ -24,6 +25,8 @@ const Revision = 3
 const (
 	// TypeAttach precedes a session's first request on a connection. It is answered by TypeAttached, or by an error that ends the connection.
 	TypeAttach = 'A'
+	// TypeConditions has the body of TypeAttach. It replaces the write and PrefersPrimary in the middle of a span, and has no answer.
+	TypeConditions = 'W'
 	// TypeOutage raises the default of slipstream.max_staleness for the connection's later requests. Zero restores it.
 	TypeOutage = 'O'
 	// TypeProbe asks for a Status on a monitor's connection.
@@ -54,6 +57,9 @@ const CodeHistoryLost = "08007"
 // CodeOtherHostRule is the SQLSTATE that answers an Attach if the host rules of the connection's login refuse its client, or give it another method.
 const CodeOtherHostRule = "28R01"
 
+// CodePrefersPrimary is the SQLSTATE of a statement that the gateway refuses only because of Attach.PrefersPrimary.
+const CodePrefersPrimary = "55R01"
+
 // Purpose is what a router wants from a connection.
 type Purpose string
 
@@ -75,7 +81,7 @@ type Hello struct {
 	Ticket []byte      `json:"ticket,omitempty"`
 	// Nonce is the random part of the password challenge, for PurposeAuthenticate. With it another replica can repeat the exchange.
 	Nonce []byte `json:"nonce,omitempty"`
-	// HasPrimary asks for Grant.Credentials, and in a session for Report.NeedsPrimary.
+	// HasPrimary asks for Grant.Credentials, in a session for Report.NeedsPrimary, and in a monitor for Status.Shortcuts.
 	HasPrimary bool `json:"has_primary,omitempty"`
 	// AdminURL is the router's own, for PurposeMonitor.
 	AdminURL string `json:"admin_url,omitempty"`
@@ -121,6 +127,10 @@ type Status struct {
 	SeedID  int64         `json:"seed_id"`
 	// HasPrimaryTypeOIDs is set if every type has the OID that it has on the primary.
 	HasPrimaryTypeOIDs bool `json:"has_primary_type_oids,omitempty"`
+	// AcceptsConditions is set if the gateway knows TypeConditions.
+	AcceptsConditions bool `json:"accepts_conditions,omitempty"`
+	// Shortcuts is that of the gateway's allowlist, or nil if the monitor has it already.
+	Shortcuts allowlist.Table `json:"shortcuts,omitempty"`
 	// WaitingProcessIDs are the backends whose sessions wait for a snapshot.
 	WaitingProcessIDs []uint32 `json:"waiting_process_ids,omitempty"`
 }
@@ -172,16 +182,25 @@ type Attach struct {
 	// Write contains that commit, or is zero.
 	Write    Point
 	WriteAge time.Duration
+	// IsWriteOptional exempts the reads that state a max_staleness from the wait for that commit.
+	IsWriteOptional bool
+	// PrefersPrimary makes the gateway refuse the statements that describe the server, with CodePrefersPrimary.
+	PrefersPrimary bool
 	// WaitTimeout, if it exceeds the session's own, bounds the wait for Seen and Write.
 	WaitTimeout time.Duration
 }
 
 // AppendMessage appends TypeAttach.
-func (a Attach) AppendMessage(output []byte) []byte {
-	message := binary.BigEndian.AppendUint64(a.Seen.appendFields(beginMessage(output, TypeAttach)), uint64(a.SeenAge))
+func (a Attach) AppendMessage(output []byte) []byte { return a.appendAs(output, TypeAttach) }
+
+// AppendConditions appends TypeConditions.
+func (a Attach) AppendConditions(output []byte) []byte { return a.appendAs(output, TypeConditions) }
+
+func (a Attach) appendAs(output []byte, messageType byte) []byte {
+	message := binary.BigEndian.AppendUint64(a.Seen.appendFields(beginMessage(output, messageType)), uint64(a.SeenAge))
 	address := a.Client.Addr().As16()
 	message = binary.BigEndian.AppendUint16(append(message, address[:]...), a.Client.Port())
-	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil))
+	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil, a.IsWriteOptional, a.PrefersPrimary))
 	if a.Interruption != nil {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
 	}
@@ -198,7 +217,7 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 	copy(address[:], fields.ReadBytes(len(address)))
 	attach.Client = netip.AddrPortFrom(netip.AddrFrom16(address).Unmap(), uint16(fields.ReadUint16()))
 	var hasInterruption bool
-	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption); hasInterruption {
+	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption, &attach.IsWriteOptional, &attach.PrefersPrimary); hasInterruption {
 		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}
 	}
 	if len(fields.Rest) > 0 {

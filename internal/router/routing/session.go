@@ -99,6 +99,8 @@ type Session struct {
 	// hasReadTypes is set if the client may have cached OIDs of types. typeOIDs are those of the replica of its latest attempt.
 	hasReadTypes bool
 	typeOIDs     TypeOIDs
+	// hasReadRowLocation is set if the client may have values of ctid, which are valid only on that replica's store.
+	hasReadRowLocation bool
 	// isPinned is that of the report at the start of the span.
 	isPinned bool
 	// status is that of the last ReadyForQuery that the client has received.
@@ -186,6 +188,7 @@ func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
 // NoteReport records the report of a request whose response is delivered.
 func (s *Session) NoteReport(report *routerlink.Report, now time.Time) {
 	s.span.isPinned, s.hasReadTypes = report.IsPinned, s.hasReadTypes || report.HasReadTypes
+	s.hasReadRowLocation = s.hasReadRowLocation || report.HasReadRowLocation
 	if report.HasSettings {
 		s.maxStaleness = report.MaxStaleness
 	}

@@ -8,13 +8,14 @@ type TypeOIDs struct {
 	SeedID    int64
 }
 
-// keepsTypes reports whether the OIDs of types that the client may have cached have the same meaning on r.
+// keepsTypes reports whether the OIDs of types and the values of ctid that the client may have cached have the same meaning on r.
 func (s *Session) keepsTypes(r *Replica) bool {
 	previous, next := s.typeOIDs, r.TypeOIDs
 	if s.Primary != nil {
 		return !s.hasReadTypes || next.IsPrimary
 	}
-	return !s.hasReadTypes || previous.IsPrimary && next.IsPrimary || previous.Replica == next.Replica && previous.SeedID == next.SeedID
+	isSameStore := previous.Replica == next.Replica && previous.SeedID == next.SeedID
+	return isSameStore || !s.hasReadRowLocation && (!s.hasReadTypes || previous.IsPrimary && next.IsPrimary)
 }
 
 // AdmitTypes precedes each attempt on a connection to r. If it returns false, the session has to end.

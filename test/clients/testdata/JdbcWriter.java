@@ -20,7 +20,7 @@ public class JdbcWriter {
                 "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + "?" + parameters, credentials[0], credentials[1]);
             if (connection.getTransactionIsolation() != Connection.TRANSACTION_READ_COMMITTED) throw new AssertionError("isolation level");
             PreparedStatement insert = connection.prepareStatement("INSERT INTO note VALUES ('jdbc', ?)");
-            PreparedStatement count = connection.prepareStatement("SELECT count(*), pg_is_in_recovery() FROM note WHERE client = 'jdbc'");
+            PreparedStatement count = connection.prepareStatement("SELECT count(*), (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL) FROM note WHERE client = 'jdbc'");
             // The driver names a statement at its fifth use.
             for (int round = 0; round < 7; round++) {
                 connection.setAutoCommit(false);

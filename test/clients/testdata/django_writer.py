@@ -15,7 +15,7 @@ for number in range(10):
     user.groups.add(group)
     assert group.user_set.count() == number + 1
     with connection.cursor() as cursor:
-        cursor.execute("SELECT pg_is_in_recovery(), count(*), current_setting('timezone') FROM auth_user")
+        cursor.execute("SELECT (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL), count(*), current_setting('timezone') FROM auth_user")
         assert cursor.fetchone() == (True, number + 1, "UTC")
 
 with transaction.atomic():

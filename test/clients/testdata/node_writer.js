@@ -6,7 +6,7 @@ async function main() {
   await client.connect();
   const insert = (number) => client.query({ name: "insert", text: "INSERT INTO note VALUES ('node', $1)", values: [number] });
   const count = async () =>
-    (await client.query({ name: "count", text: "SELECT count(*)::int, pg_is_in_recovery() AS replica FROM note WHERE client = 'node'" })).rows[0];
+    (await client.query({ name: "count", text: "SELECT count(*)::int, (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL) AS replica FROM note WHERE client = 'node'" })).rows[0];
 
   for (let number = 0; number < 20; number += 2) {
     await client.query("BEGIN");

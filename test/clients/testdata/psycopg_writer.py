@@ -13,6 +13,6 @@ for number in range(0, 48, 4):
     connection.cursor().executemany(INSERT, [[number + 1], [number + 2]])
     with connection.cursor().copy("COPY note FROM STDIN") as copy:
         copy.write_row(("psycopg", number + 3))
-    row = connection.execute("SELECT count(*), pg_is_in_recovery() FROM note WHERE client = %s", ["psycopg"]).fetchone()
+    row = connection.execute("SELECT count(*), (current_setting('slipstream_gateway.is_routed', true) IS NOT NULL) FROM note WHERE client = %s", ["psycopg"]).fetchone()
     assert row == (number + 4, True), (number, row)
 print("ok")
