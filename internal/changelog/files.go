@@ -32,7 +32,7 @@ const (
 type manifest struct {
 	Version int   `json:"version"`
 	Start   Point `json:"start"`
-	// Streams are open at Start. The earlier segments that hold their frames are kept.
+	// Streams are open at Start. The earlier segments keep only their frames.
 	Streams []*streamSpan `json:"streams,omitempty"`
 }
 
@@ -156,7 +156,12 @@ func getSegmentPath(directory string, base Offset) string {
 }
 
 // segmentFile is a segment on disk, which holds the offsets [base, end).
-type segmentFile struct{ base, end Offset }
+type segmentFile struct {
+	base, end Offset
+	// holeBytes have been freed by punchHoles. keptFrameCount is the number of frames that it has kept, or 0 before this process has called it.
+	holeBytes      int64
+	keptFrameCount int
+}
 
 // listSegmentFiles returns the segments of directory in offset order.
 func listSegmentFiles(directory string) ([]segmentFile, error) {
@@ -175,7 +180,7 @@ func listSegmentFiles(directory string) ([]segmentFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, segmentFile{base: Offset(base), end: Offset(base) + Offset(info.Size())})
+		files = append(files, segmentFile{base: Offset(base), end: Offset(base) + Offset(info.Size()), holeBytes: countHoleBytes(info)})
 	}
 	return files, nil
 }

@@ -50,7 +50,7 @@ const (
 
 // Options configure a log. Zero values mean defaults.
 type Options struct {
-	// RetentionBytes is the size that the log keeps for any reader. Segments with frames of streams that are
+	// RetentionBytes is the size that the log keeps for any reader. The frames of streams that are
 	// open at the start of the log come on top.
 	RetentionBytes int64
 	// ListHeldPositions returns the positions after which readers need the log, besides those of the pins.
@@ -280,7 +280,7 @@ func (l *Log) GetStatus() Status {
 	}
 	status.DiskBytes = int64(l.durable.Offset - status.Start.Offset)
 	for _, file := range l.earlierFiles {
-		status.DiskBytes += int64(file.end - file.base)
+		status.DiskBytes += int64(file.end-file.base) - file.holeBytes
 	}
 	return status
 }

@@ -107,7 +107,7 @@ func TestRetentionKeepsOnlyTheSegmentsOfAnIdleStream(t *testing.T) {
 	for _, path := range log.listSegmentPaths() {
 		info, err := os.Stat(path)
 		testsupport.RequireNoError(t, err)
-		diskBytes += info.Size()
+		diskBytes += info.Size() - countHoleBytes(info)
 	}
 	status := log.GetStatus()
 	if diskBytes > retentionBytes*5/4 || diskBytes != status.DiskBytes {

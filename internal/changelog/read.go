@@ -73,8 +73,13 @@ func (l *Log) findSegment(offset Offset) (segmentFile, error) {
 		}
 		end = min(end, segment.Offset)
 	}
+	// Before the start, the other frames can be holes.
+	isKept := slices.ContainsFunc(l.index.streams, func(stream *streamSpan) bool {
+		_, isFound := slices.BinarySearch(stream.Frames, offset)
+		return isFound
+	})
 	for _, file := range l.earlierFiles {
-		if file.base <= offset && offset < file.end {
+		if isKept && file.base <= offset && offset < file.end {
 			return file, nil
 		}
 	}

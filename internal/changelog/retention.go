@@ -41,9 +41,8 @@ func (p *Pin) Release() {
 }
 
 // applyRetention advances the start of the log: first in memory, so that no new reader needs what
-// is before it, then in the manifest, and only then deletes files. A segment before the start is
-// kept only while it holds a frame of a stream that is open at the start, so an idle transaction
-// retains its own segments and not everything after them.
+// is before it, then in the manifest, and only then deletes files. A segment before the start
+// keeps only the frames of the streams that are open at the start (holes.go).
 func (w *writer) applyRetention() error {
 	l := w.log
 	holdLimit := int64(math.MaxInt64)
@@ -68,13 +67,7 @@ func (w *writer) applyRetention() error {
 		w.manifestStart, w.isPruned = start.Offset, false
 	}
 	for _, file := range files {
-		if slices.ContainsFunc(streams, file.containsFrameOf) {
-			continue
-		}
-		l.mutex.Lock()
-		l.earlierFiles = slices.DeleteFunc(l.earlierFiles, func(other segmentFile) bool { return other == file })
-		l.mutex.Unlock()
-		if err := errors.Join(removeSummary(l.directory, file.base), removeFile(getSegmentPath(l.directory, file.base))); err != nil {
+		if err := w.pruneFile(file, file.listFramesOf(streams)); err != nil {
 			return err
 		}
 	}
@@ -108,7 +101,25 @@ func (l *Log) advanceStart(holdLimit Offset) {
 	}
 }
 
-func (f segmentFile) containsFrameOf(stream *streamSpan) bool {
-	index, _ := slices.BinarySearch(stream.Frames, f.base)
-	return index < len(stream.Frames) && stream.Frames[index] < f.end
+// pruneFile reduces one of earlierFiles to the frames at offsets, and deletes it if there is none.
+func (w *writer) pruneFile(file segmentFile, offsets []Offset) (err error) {
+	l := w.log
+	isFile := func(other segmentFile) bool { return other.base == file.base }
+	if len(offsets) == 0 {
+		l.mutex.Lock()
+		l.earlierFiles = slices.DeleteFunc(l.earlierFiles, isFile)
+		l.mutex.Unlock()
+		return errors.Join(removeSummary(l.directory, file.base), removeFile(getSegmentPath(l.directory, file.base)))
+	}
+	if len(offsets) == file.keptFrameCount {
+		return nil
+	}
+	if file.holeBytes, err = punchHoles(l.directory, file, offsets); err != nil {
+		return err
+	}
+	file.keptFrameCount = len(offsets)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.earlierFiles[slices.IndexFunc(l.earlierFiles, isFile)] = file
+	return nil
 }
