@@ -119,6 +119,9 @@ func printTeardownReport(output io.Writer, report setup.TeardownReport) {
 	for _, table := range report.KeptIdentities {
 		fmt.Fprintf(output, "warning: table %s keeps REPLICA IDENTITY FULL, because one of your publications would reject its updates.\n", table)
 	}
+	for _, name := range report.KeptSlots {
+		fmt.Fprintf(output, "warning: slot %s remains, because it can belong to a database that this role cannot read. If no relay uses it, run SELECT pg_drop_replication_slot('%[1]s').\n", name)
+	}
 	if len(report.ActiveSlots) > 0 {
 		fmt.Fprintf(output, "warning: %s in use. Stop those nodes and run teardown again, or they prepare the primary anew.\n",
 			strings.Join(report.ActiveSlots, ", "))

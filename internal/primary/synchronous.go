@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
 )
 
 // ErrSynchronousStandby means that the primary would make commits wait for a relay. A replication
@@ -38,4 +42,32 @@ func checkSynchronousStandby(ctx context.Context, conn *pgconn.PgConn) error {
 		return fmt.Errorf("%w: its value is %q. %s", ErrSynchronousStandby, standbyNames, SynchronousStandbyFix)
 	}
 	return nil
+}
+
+// waitingCommitsSQL identifies the commits that await a synchronous standby. Without pg_read_all_stats it sees only those of the relay's role.
+const waitingCommitsSQL = `SELECT CASE WHEN current_setting('synchronous_standby_names') <> '' THEN
+	ARRAY(SELECT concat_ws(' ', pid, backend_xid, query_start) FROM pg_stat_activity WHERE wait_event = 'SyncRep') END`
+
+// commitGate holds a flushed position back until the commits that awaited a synchronous standby when it was read have ended.
+// Every commit that waits later follows the position, so confirming it releases none, whatever a reload does meanwhile.
+type commitGate struct {
+	position change.Position
+	// waiters are those that position waits for.
+	waiters []string
+}
+
+// admitPosition takes a position that was read before the call, and returns the latest one that may be confirmed, or 0.
+func (g *commitGate) admitPosition(ctx context.Context, conn *pgx.Conn, flushed change.Position) (change.Position, error) {
+	var waiters []string
+	if err := conn.QueryRow(ctx, waitingCommitsSQL).Scan(&waiters); err != nil {
+		return 0, err
+	}
+	if slices.ContainsFunc(g.waiters, func(waiter string) bool { return slices.Contains(waiters, waiter) }) {
+		return 0, nil
+	}
+	admitted := g.position
+	if g.position, g.waiters = flushed, waiters; len(waiters) == 0 {
+		return flushed, nil
+	}
+	return admitted, nil
 }

@@ -28,13 +28,18 @@ const (
 //
 // It also moves the slot to the result of getFlushed, unless that is zero. The primary would take that update for the
 // acknowledgment of a synchronous standby, so each position is read before a check of the setting, and sent right after it.
+// A reload can still precede its arrival, so a position also waits for the commits that await a standby: see commitGate.
 func (f *Feedback) Watch(ctx context.Context, dsn string, getFlushed func() change.Position) error {
 	session := NewSession(dsn)
 	defer session.Close()
 	refusalCount := 0
+	var gate commitGate
 	return notify.RepeatPeriodically(ctx, watchInterval, func() error {
 		flushed := getFlushed()
-		err := session.Run(ctx, DefaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		err := session.Run(ctx, DefaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+			if flushed, err = gate.admitPosition(ctx, conn, flushed); err != nil {
+				return err
+			}
 			return checkSynchronousStandby(ctx, conn.PgConn())
 		})
 		if err == nil && flushed != 0 {

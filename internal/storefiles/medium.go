@@ -131,7 +131,9 @@ func (m *Medium) getImagePath() string { return filepath.Join(m.directory, "imag
 
 // Close closes the log and deletes the files in memory, after a move to disk if they are the only copy. The store must have stopped.
 func (m *Medium) Close() error {
-	if err := m.preserveOnlyCopy(context.Background()); err != nil {
+	if err := m.preserveOnlyCopy(context.Background()); err != nil && m.files != nil {
+		return errors.Join(fmt.Errorf("%s stays in memory until the replica's next start: %w", m.files.path, err), m.files.keepUntilRestart())
+	} else if err != nil {
 		return err
 	}
 	return m.removeFiles()

@@ -118,6 +118,16 @@ func TestReclaimAfterExit(t *testing.T) {
 	}
 }
 
+func TestOnlyCopyIsNeverReclaimed(t *testing.T) {
+	parent := t.TempDir()
+	path := createTestDirectory(t, parent, directoryPrefix+"test", time.Hour)
+	otherOwner, err := findOwner(t.TempDir())
+	testsupport.RequireNoError(t, errors.Join(err, (&memoryDirectory{path: path}).keepUntilRestart()))
+	testsupport.RequireNoError(t, ReclaimAfterExit(t.Context(), strings.NewReader(""), path, 0))
+	otherOwner.reclaimDirectories(parent, "")
+	requireExistence(t, path, true)
+}
+
 func TestVerifyPagesFindsTornPage(t *testing.T) {
 	installation, err := postgres.Find("")
 	testsupport.RequireNoError(t, err)

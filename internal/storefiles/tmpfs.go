@@ -17,7 +17,7 @@ import (
 )
 
 // A replica holds a lock on its directory in memory, and keeps updating the directory's modification time.
-// A directory that is unlocked and older than ReclaimDelay is abandoned.
+// A directory that is unlocked and older than ReclaimDelay is abandoned, unless it has onlyCopyTime.
 
 const (
 	// ReclaimDelay is the time for which the files of a crashed replica wait for its restart.
@@ -29,6 +29,9 @@ const (
 	lockTimeout    = 2 * time.Second
 	lockPollPeriod = 100 * time.Millisecond
 )
+
+// onlyCopyTime is the modification time of a directory that has the only current copy of its store. It needs no free space, unlike a file.
+var onlyCopyTime = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // owner identifies a store's directories in memory.
 type owner struct {
@@ -158,6 +161,11 @@ func (d *memoryDirectory) updateModificationTime() error {
 	return os.Chtimes(d.path, time.Time{}, time.Now())
 }
 
+// keepUntilRestart keeps all other processes from deleting the directory.
+func (d *memoryDirectory) keepUntilRestart() error {
+	return os.Chtimes(d.path, time.Time{}, onlyCopyTime)
+}
+
 func (d *memoryDirectory) startReclaimer() error {
 	if err := d.updateModificationTime(); err != nil {
 		return err
@@ -243,6 +251,8 @@ func ReclaimAfterExit(ctx context.Context, input io.Reader, path string, delay t
 			return nil
 		case err != nil:
 			return err
+		case d.info.ModTime().Equal(onlyCopyTime):
+			return d.lock.Close()
 		case time.Since(exitTime) >= delay || ctx.Err() != nil:
 			return d.remove()
 		default:

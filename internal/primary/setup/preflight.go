@@ -35,7 +35,7 @@ func Preflight(ctx context.Context, dsn string, policy capture.KeylessPolicy, is
 			"PostgreSQL %s is not supported", report.ServerVersion)
 		return report, nil
 	}
-	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots, checkReplicationAccess, checkStandbys, checkCatalog} {
+	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots, checkReplicationAccess, checkStandbys, checkCatalog, checkFirstRelease} {
 		if err := check(ctx, conn, &report); err != nil {
 			return report, fmt.Errorf("inspect the primary: %w", err)
 		}

@@ -24,6 +24,8 @@ type TeardownReport struct {
 	// ActiveSlots are the dropped slots that were in use. Their nodes are still running and must
 	// be stopped, or they prepare the primary again.
 	ActiveSlots []string `json:"active_slots"`
+	// KeptSlots are the physical slots whose database is unknown, because the role cannot read all databases.
+	KeptSlots []string `json:"kept_slots,omitempty"`
 	// KeptObjects are the users' objects in the schema slipstream, which then remains.
 	KeptObjects []string `json:"kept_objects,omitempty"`
 	// ResetIdentities are the tables that have their default replica identity again.
@@ -58,8 +60,11 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	}
 	defer primary.Close(conn)
 
+	if _, err := conn.Exec(ctx, capture.RejectDependentsSQL()); err != nil {
+		return report, fmt.Errorf("nothing was removed: %w", err)
+	}
 	// Slots go first: they retain WAL, and dropping them needs no table lock.
-	slots, err := listOwnSlots(ctx, conn)
+	slots, err := listOwnSlots(ctx, conn, &report)
 	if err != nil {
 		return report, fmt.Errorf("list replication slots: %w", err)
 	}
@@ -142,9 +147,9 @@ func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results 
 	return results, nil
 }
 
-// listOwnSlots returns Slipstream's slots for the connection's database. A physical slot has no
-// database, so it is included unless its relay uses it for another one.
-func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
+// listOwnSlots returns Slipstream's slots for the connection's database. A physical slot has no database. It is included
+// if its relay has claimed it for this one, or if no database has such a claim and all could be read.
+func listOwnSlots(ctx context.Context, conn *pgx.Conn, report *TeardownReport) ([]slotEntry, error) {
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
 		WHERE (slot_name ~ $2 OR temporary AND starts_with(slot_name, $1 || 'seed_')) AND (database IS NULL OR database = current_database())
@@ -160,46 +165,75 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasUnclaimedSlot := slices.ContainsFunc(slots, func(replicationSlot slotEntry) bool {
+	isUnclaimed := func(replicationSlot slotEntry) bool {
 		return replicationSlot.Physical && !slices.ContainsFunc(own, func(claim slot.Owner) bool {
 			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(replicationSlot.Name, slot.StandbySuffix)
 		})
-	})
-	foreign, err := listForeignSlotClaims(ctx, conn, hasUnclaimedSlot)
+	}
+	foreign, isComplete, err := listForeignSlotClaims(ctx, conn, slices.ContainsFunc(slots, isUnclaimed))
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slots, func(replicationSlot slotEntry) bool {
-		return replicationSlot.Physical && slot.IsForeign(replicationSlot.Name, own, foreign)
-	}), nil
+	var dropped []slotEntry
+	for _, replicationSlot := range slots {
+		switch {
+		case replicationSlot.Physical && slot.IsForeign(replicationSlot.Name, own, foreign):
+		case isUnclaimed(replicationSlot) && !isComplete:
+			report.KeptSlots = append(report.KeptSlots, replicationSlot.Name)
+		default:
+			dropped = append(dropped, replicationSlot)
+		}
+	}
+	return dropped, nil
 }
 
-// listForeignSlotClaims is ListSlotClaims for the other databases that the role can read.
-// One at its connection limit is an error only with hasUnclaimedSlot, because it can own that slot.
-func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]slot.Owner, error) {
-	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
-	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND datname <> current_database()")
-	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return nil, err
+// listForeignSlotClaims is slot.ListOwners for the other databases. isComplete is set if the role could read the claims of all.
+// One at its connection limit is an error with hasUnclaimedSlot, because it can own that slot and a later attempt can succeed.
+func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) (claims []slot.Owner, isComplete bool, _ error) {
+	type database struct {
+		Name             string
+		AllowsConnection bool
 	}
-	var claims []slot.Owner
-	for _, database := range databases {
+	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
+	rows, _ := conn.Query(ctx, "SELECT datname::text, datallowconn FROM pg_database WHERE datconnlimit <> -2 AND datname NOT IN (current_database(), 'template0')")
+	databases, err := pgx.CollectRows(rows, pgx.RowToStructByPos[database])
+	if err != nil {
+		return nil, false, err
+	}
+	isComplete = true
+	for _, listed := range databases {
+		if !listed.AllowsConnection {
+			isComplete = false
+			continue
+		}
 		config := conn.Config()
-		config.Database = database
+		config.Database = listed.Name
 		other, err := primary.ConnectConfig(ctx, config)
 		if primary.HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege) || !hasUnclaimedSlot && primary.HasErrorCode(err, pgerrcode.TooManyConnections) {
+			isComplete = false
 			continue
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		databaseClaims, err := slot.ListOwners(ctx, other)
+		databaseClaims, isReadable, err := listReadableOwners(ctx, other)
 		primary.Close(other)
 		if err != nil {
-			return nil, fmt.Errorf("read the relays of database %q: %w", database, err)
+			return nil, false, fmt.Errorf("read the relays of database %q: %w", listed.Name, err)
 		}
-		claims = append(claims, databaseClaims...)
+		claims, isComplete = append(claims, databaseClaims...), isComplete && isReadable
 	}
-	return claims, nil
+	return claims, isComplete, nil
+}
+
+// listReadableOwners is slot.ListOwners. isReadable is false if the database has claims that the role may not read or cannot trust.
+func listReadableOwners(ctx context.Context, conn *pgx.Conn) (claims []slot.Owner, isReadable bool, err error) {
+	if claims, err = slot.ListOwners(ctx, conn); primary.HasErrorCode(err, pgerrcode.InsufficientPrivilege) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pg_class JOIN pg_roles r ON r.oid = relowner
+		WHERE relnamespace = to_regnamespace('slipstream') AND relname = 'watermark' AND NOT r.rolsuper AND r.rolname <> current_user)`).Scan(&isReadable)
+	return claims, isReadable, err
 }

@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/primary/slot"
 	"slipstream/internal/source/wal"
 )
@@ -103,6 +104,9 @@ func chooseSource(ctx context.Context, configured, dsn string) (name, reason str
 
 // checkDatabase refuses a DSN that has changed to another database of the server, while that of the log still exists.
 func (o *primaryOrigin) checkDatabase(ctx context.Context, conn *pgx.Conn) error {
+	if err := setup.RejectFirstReleaseRelay(ctx, conn); err != nil {
+		return err
+	}
 	updated := o.getIdentity()
 	previousName := updated.Database
 	if err := conn.QueryRow(ctx, "SELECT current_database()::text").Scan(&updated.Database); err != nil || updated.Database == previousName {

@@ -14,6 +14,12 @@ var (
 	listInstalledFunctions = newNameLister(`CREATE OR REPLACE FUNCTION slipstream\.(\w+)`)
 )
 
+// earlierFunctions are those that only earlier releases have created.
+const earlierFunctions = "describe_bare_table, sample_zone, digest_all_zones, digest_stemmers, sort_texts, digest_text_functions, capture_untriggered, " +
+	"describe_labels, get_request_lock_class, is_user_function, list_calls, list_unpublish_requests, unpublish_requested_tables, " +
+	"describe_storage, is_rebuilt_since, precedes_rewrite, has_host_rules_table, store_host_rules, load_host_rules, has_edited_host_rules, " +
+	"repeat_access"
+
 // newNameLister returns a function that lists, with commas, what the group of pattern matches in the scripts of InstallSQL.
 func newNameLister(pattern string) func() string {
 	return sync.OnceValue(func() string {
@@ -29,6 +35,7 @@ func newNameLister(pattern string) func() string {
 func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
 		{"/* uninstall */", readSQL("primary_uninstall")},
+		{"/* reject dependents */", readSQL("reject_dependents")},
 		{"/* deactivate */", DeactivateSQL()},
 		{"/* has foreign schema */", readSQL("has_foreign_schema")},
 		{"/* is restored schema */", IsRestoredSchemaSQL()},
@@ -36,6 +43,7 @@ func expandInstallation(script string) string {
 		{"/* installed objects */", readSQL("installed_objects")},
 		{"/* installed tables */", listInstalledTables()},
 		{"/* installed functions */", listInstalledFunctions()},
+		{"/* earlier functions */", earlierFunctions},
 		{"/* version hash */", versionHashSQL},
 	} {
 		script = strings.ReplaceAll(script, placeholder[0], placeholder[1])
@@ -45,6 +53,11 @@ func expandInstallation(script string) string {
 
 // DeactivateSQL returns the first part of UninstallSQL, which drops the event triggers and the publications.
 func DeactivateSQL() string { return readSQL("primary_deactivate") }
+
+// RejectDependentsSQL returns a statement that fails, with their names, if UninstallSQL would because of a user's objects.
+func RejectDependentsSQL() string {
+	return expandInstallation("DO $$ BEGIN /* reject dependents */ END $$")
+}
 
 // HasForeignSchemaSQL returns a condition that holds if the schema slipstream is a user's. It does not need InstallSQL.
 func HasForeignSchemaSQL() string { return expandInstallation("/* has foreign schema */") }

@@ -38,6 +38,9 @@ BEGIN
     LOOP
         EXECUTE statement;
     END LOOP;
+    IF alteration IS NOT NULL THEN
+        EXECUTE current_setting('slipstream.kept_grants');
+    END IF;
     PERFORM slipstream.enable_triggers();
     PERFORM slipstream.execute_without_triggers(format('COMMENT ON FUNCTION slipstream.get_mock_salt_key IS %L', gen_random_uuid()))
     WHERE slipstream.get_mock_salt_key() IS NULL;

@@ -66,6 +66,16 @@ BEGIN
         RETURN;
     END IF;
 
+    IF altered_names IS NULL OR EXISTS (SELECT FROM unnest(altered_names) name WHERE name ~ '^(table|function) ') THEN
+        /* reject dependents */
+    END IF;
+    -- primary_activate.sql gives the roles that take dumps these privileges again. A first set-up has none to keep.
+    PERFORM set_config('slipstream.kept_grants', concat(string_agg(format('GRANT %s ON %s TO %s', privilege_type, object,
+        CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ';')), true)
+    FROM (SELECT 'TABLE ' || oid::regclass, relowner, relacl FROM pg_class WHERE oid IN (SELECT to_regclass(unnest('{/* installed tables */}'::text[])))
+        UNION ALL SELECT 'SCHEMA slipstream', nspowner, nspacl FROM pg_namespace WHERE nspname = 'slipstream'
+    ) o(object, owner_oid, acl), aclexplode(nullif(acl, '{}'))
+    WHERE grantee <> owner_oid AND privilege_type IN ('SELECT', 'USAGE') AND to_regclass('slipstream.installation') IS NOT NULL;
     FOR statement IN
         SELECT format(CASE WHEN starts_with(evtname, '0_slipstream_') THEN 'ALTER EVENT TRIGGER %I DISABLE' ELSE 'DROP EVENT TRIGGER %I' END, evtname)
             FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE starts_with(evtname, '0_slipstream_') OR pronamespace = to_regnamespace('slipstream')
