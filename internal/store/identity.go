@@ -39,7 +39,8 @@ func (d *tableDefinition) formatIdentityUpdate(built *rowStatement, newValues []
 	if strings.Contains(results, ",") {
 		resultNames = "row_index, address"
 	}
-	update := fmt.Sprintf("SELECT %s FROM ONLY %s AS target, %s WHERE %s AND %s IS TRUE", results, d.name, source, condition, keepsIdentity)
+	// A worker can read the row before an earlier commit writes it. The lock makes that a conflict, after which the worker repeats the statement.
+	update := fmt.Sprintf("SELECT %s FROM ONLY %s AS target, %s WHERE %s AND %s IS TRUE FOR NO KEY UPDATE OF target", results, d.name, source, condition, keepsIdentity)
 	if len(assignments) > 0 {
 		update = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s AND %s IS TRUE RETURNING %s",
 			d.name, strings.Join(assignments, ", "), source, condition, keepsIdentity, results)

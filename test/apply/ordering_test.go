@@ -76,6 +76,15 @@ func TestLogOrderDiffersFromLockOrder(t *testing.T) {
 			s.compareTables()
 			continueLarge("COMMIT")
 		}},
+		// A worker that runs ahead of an earlier commit has read an outdated value, and only a lock conflict makes it repeat its work.
+		{"stream_locks_row_that_keeps_its_identity", "CREATE TABLE tags (name text PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY); INSERT INTO tags VALUES ('a');", func(s *scenario) {
+			continueLarge := s.begin("UPDATE tags SET name = name;" + pad)
+			store := s.cluster.ConnectStore(s.T, 0)
+			pgtest.WaitUntil(s.T, "a worker has locked the row", func() bool {
+				return pgtest.QueryValue[bool](s.T, store, "SELECT xmax <> '0' FROM "+s.schema+".tags")
+			})
+			continueLarge("COMMIT")
+		}},
 		{"streams_exchange_rows", insertItems(1, 200), func(s *scenario) {
 			continueFirst := s.begin(updateItems(1, 100, "first") + pad)
 			continueSecond := s.begin(updateItems(101, 200, "second") + pad)

@@ -103,6 +103,9 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 		monitor: catalogMonitor{ignoredTuples: map[tupleAddress]bool{}}, followsRestart: from.FollowsRestart,
 	}
 	for _, saved := range from.Transactions {
+		if saved.XID == 0 { // Up to release 4bb018a, decodeHeap took that for a transaction.
+			continue
+		}
 		t := d.openTransaction(saved.XID)
 		t.isPrepared, t.hasRows, t.skipsRows, t.predatesSetup = saved.IsPrepared, saved.HasRows, saved.HasRows, saved.PredatesSetup
 		t.uncaptured = maps.Clone(saved.Undescribed)

@@ -97,6 +97,17 @@ func TestSlotAdvancesOnlyPastConfirmedAndEndedTransactions(t *testing.T) {
 	f.waitForSlotToAdvance()
 }
 
+func TestTruncationWithoutATransactionIDDoesNotStopTheSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.exec(itemsSQL + "; CREATE TABLE staging (id int PRIMARY KEY) PARTITION BY RANGE (id)")
+	f.decoder = newFollower(t, f.newSource())
+	f.decoder.begin()
+	f.exec("BEGIN; LOCK staging; SAVEPOINT step; TRUNCATE staging; COMMIT")
+	f.catchUp()
+	f.waitForSlotToAdvance()
+}
+
 func TestGapsAndForeignHistories(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nil)

@@ -24,6 +24,10 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database && heap.Locator.Database != 0 {
 		return nil
 	}
+	// A subtransaction that truncates only tables without storage gets no ID, so no record would end its transaction.
+	if record.XID == 0 && heap.Operation == xlog.HeapTruncate {
+		return nil
+	}
 	if d.bootstrap != nil && d.bootstrap.isVisible(record.XID, d.findTransaction(record.XID)) {
 		return nil
 	}
