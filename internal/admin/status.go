@@ -154,6 +154,8 @@ type RelayStatus struct {
 	DurableLSN      change.Position `json:"durable_lsn"`
 	LogBytes        int64           `json:"log_bytes"`
 	Timeline        uint32          `json:"timeline"`
+	// Latest is the database that the relay follows, with the latest timeline that it knows of.
+	Latest change.History `json:"latest,omitzero"`
 	// DelaySeconds is how long the relay has been unable to prove that it is current.
 	DelaySeconds float64 `json:"delay_seconds"`
 	OpenStreams  int     `json:"open_streams"`

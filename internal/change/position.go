@@ -96,6 +96,11 @@ type History struct {
 	Timeline    uint32 `json:"timeline"`
 }
 
+// IsSameDatabase ignores the timelines.
+func (h History) IsSameDatabase(other History) bool {
+	return h.SystemID == other.SystemID && h.DatabaseOID == other.DatabaseOID
+}
+
 // CheckTimeline returns an error that wraps ErrFormerPrimary if known is a later timeline of the same system.
 func (h History) CheckTimeline(known History) error {
 	if h.SystemID != known.SystemID || h.Timeline >= known.Timeline {
@@ -115,15 +120,17 @@ type Fork struct {
 type Lineage struct {
 	History
 	Forks []Fork `json:"forks,omitempty"`
-	// StartTime is when the primary's server started, in microseconds since 1970, or zero if that is unknown.
-	// Under one History and StartTime, no position is used twice.
+	// StartTime and ResetTime are those of the present Run.
 	StartTime int64 `json:"start_time,omitempty"`
+	ResetTime int64 `json:"reset_time,omitempty"`
+	// PastRuns has the latest first.
+	PastRuns []PastRun `json:"past_runs,omitempty"`
 }
 
 // CheckPosition returns an error that wraps ErrHistory unless position, read on history,
 // is a prefix of the lineage.
 func (l Lineage) CheckPosition(history History, position Position) error {
-	if history.SystemID != l.SystemID || history.DatabaseOID != l.DatabaseOID {
+	if !l.IsSameDatabase(history) {
 		return fmt.Errorf("%w: position %s is from system %d, database OID %d, but the primary is system %d, database OID %d",
 			ErrHistory, position, history.SystemID, history.DatabaseOID, l.SystemID, l.DatabaseOID)
 	}

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -47,13 +45,6 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	return lineage, err
 }
 
-// ReadStartTime returns change.Lineage.StartTime.
-func ReadStartTime(ctx context.Context, conn *pgx.Conn) (int64, error) {
-	var startTime time.Time
-	err := conn.QueryRow(ctx, StartTimeSQL).Scan(&startTime)
-	return startTime.UnixMicro(), err
-}
-
 // FetchHistory returns the present history of the database of dsn. It needs no replication connection.
 func FetchHistory(ctx context.Context, dsn string) (change.History, error) {
 	conn, err := Connect(ctx, dsn)
@@ -61,11 +52,8 @@ func FetchHistory(ctx context.Context, dsn string) (change.History, error) {
 		return change.History{}, err
 	}
 	defer Close(conn)
-	history, err := queryTimeline(ctx, conn.PgConn(), readTimelineSQL)
-	if err == nil {
-		history.DatabaseOID, err = ReadDatabaseOID(ctx, conn.PgConn())
-	}
-	return history, err
+	run, err := ReadRun(ctx, conn.PgConn())
+	return run.History, err
 }
 
 // parseTimelineHistory parses a history file, whose lines are "timeline, position, reason".

@@ -134,3 +134,17 @@ func (m *PromotionMonitor) GetRole(address string) HostRole {
 	}
 	return HostRole{}
 }
+
+// FindSilentHost returns the address of a host whose role is unknown, or "". isComplete is set if all have answered a probe since that time.
+func (m *PromotionMonitor) FindSilentHost(since time.Time) (address string, isComplete bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isComplete = true
+	for _, prober := range m.probers {
+		if prober.role.Err != nil && !prober.role.IsPrimary || time.Since(prober.startTime) > 2*roleProbeInterval {
+			return prober.host.Address, false
+		}
+		isComplete = isComplete && prober.startTime.After(since)
+	}
+	return "", isComplete
+}

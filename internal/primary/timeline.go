@@ -72,11 +72,23 @@ func OpenTimelineGuard(dsn, directory string, relayAddresses ...string) (*Timeli
 	}
 	hosts := SplitHosts(config)
 	g := getTimelineGuard(hosts)
+	g.load(directory, slices.Concat(listAddresses(hosts), relayAddresses))
+	return g, nil
+}
+
+// OpenUpstreamGuard is OpenTimelineGuard for a node that only connects to relays.
+func OpenUpstreamGuard(directory string, relayAddresses []string) *TimelineGuard {
+	g := &TimelineGuard{}
+	g.load(directory, relayAddresses)
+	return g
+}
+
+func (g *TimelineGuard) load(directory string, addresses []string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.path = filepath.Join(directory, timelineFileName)
 	g.state = datadir.ReadHint[timelineState](g.path)
-	configured := slices.Concat(listAddresses(hosts), relayAddresses, []string{storedDataSource})
+	configured := slices.Concat(addresses, []string{storedDataSource})
 	if !slices.Contains(configured, g.state.FollowedHost.Address) {
 		g.state.FollowedHost, g.state.FormerHosts = followedHost{}, nil
 	}
@@ -86,7 +98,17 @@ func OpenTimelineGuard(dsn, directory string, relayAddresses ...string) (*Timeli
 			delete(g.state.Sources, systemID)
 		}
 	}
-	return g, nil
+}
+
+// GetLatest returns history with the latest known timeline of its system. g can be nil.
+func (g *TimelineGuard) GetLatest(history change.History) change.History {
+	if g == nil || history.SystemID == 0 {
+		return history
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	history.Timeline = max(history.Timeline, g.state.Timelines[history.SystemID])
+	return history
 }
 
 // AdmitHistory is AdmitSource for the history of the node's own store or log.

@@ -30,8 +30,18 @@ type ClientConfig struct {
 	Logger                         *slog.Logger
 	// IsRelay is that of wire.Hello.
 	IsRelay bool
-	// AdmitHistory, if set, is called with the address and history of each relay that accepts a connection. Its error rejects that relay.
+	// AdmitHistory, if set, is called with the address and the latest history of each relay that answers. Its error rejects that relay.
 	AdmitHistory func(address string, history change.History) error
+	// GetLatest, if set, returns wire.Hello.Latest. A Subscription leaves a relay that is on an earlier timeline.
+	GetLatest func() change.History
+	// GetReport, if set, replaces GetLatest in each wire.Hello.
+	GetReport func() change.History
+	// CheckLineage, if set, can reject a relay that accepts a connection.
+	CheckLineage func(change.Lineage) error
+	// Database, unless it is zero, keeps a RetentionHold from another database until every relay has reported one.
+	Database change.History
+	// Lineage is the latest that OnLineage has received for the commits before a Subscription, or zero.
+	Lineage change.Lineage
 	// Retainer, if set, makes each RetentionHold survive a restart of a relay.
 	Retainer *Retainer
 	// CommitTime is that of the commit after which a Subscription starts, or zero.
@@ -109,7 +119,10 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 		return nil, err
 	}
 	hello.Token, hello.Name, hello.GatewayAddress, hello.AdminURL = token, c.Name, c.GatewayAddress, c.AdminURL
-	hello.LogVersion, hello.IsRelay = changelog.FormatVersion, c.IsRelay
+	hello.LogVersion, hello.IsRelay, hello.Latest = changelog.FormatVersion, c.IsRelay, c.getLatest()
+	if c.GetReport != nil {
+		hello.Latest = c.GetReport()
+	}
 	socket, err := rawsocket.WrapDial((&net.Dialer{Timeout: dialTimeout}).DialContext)(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", address, err)
@@ -129,12 +142,8 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 	}
 	if !stop() {
 		err = context.Cause(ctx)
-	}
-	if err == nil && c.AdmitHistory != nil {
-		err = c.AdmitHistory(address, conn.reply.Lineage.History)
-	}
-	if err == nil && hello.After < c.RequiredPosition {
-		err = conn.reply.Lineage.CheckPosition(c.RequiredHistory, c.RequiredPosition)
+	} else if conn.reply != nil {
+		err = c.checkReply(address, hello, conn.reply)
 	}
 	if err != nil {
 		conn.close()
@@ -199,6 +208,9 @@ func classifyFailures(errs []error) (gracePeriod time.Duration, seedErr error) {
 		default:
 			gracePeriod = max(gracePeriod, UnreachableGracePeriod)
 		}
+	}
+	if errors.Is(seedErr, errLostAtFork) {
+		return 0, seedErr
 	}
 	if gracePeriod > 0 && !errors.Is(seedErr, change.ErrHistory) {
 		gracePeriod = gapGracePeriod

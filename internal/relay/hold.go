@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -66,13 +67,23 @@ func connectHold(ctx context.Context, config ClientConfig) (*RetentionHold, erro
 		hold.goroutines.Go(func() { hold.keep(holdCtx, config, address, replies) })
 	}
 	var timeout <-chan time.Time // set once a relay has accepted
+	var otherDatabases []*wire.Reply
 	for count := 0; timeout == nil || count < len(config.Addresses); count++ {
 		select {
 		case reply := <-replies:
 			if reply == nil {
 				continue
 			}
-			hold.mergeReply(reply)
+			if config.Database != (change.History{}) && !config.Database.IsSameDatabase(reply.Lineage.History) {
+				if otherDatabases = append(otherDatabases, reply); len(otherDatabases) < len(config.Addresses) {
+					continue
+				}
+				for _, other := range otherDatabases {
+					hold.mergeReply(other)
+				}
+			} else {
+				hold.mergeReply(reply)
+			}
 			if timeout == nil {
 				timeout = time.After(dialStagger)
 			}
@@ -80,6 +91,9 @@ func connectHold(ctx context.Context, config ClientConfig) (*RetentionHold, erro
 			return hold, nil
 		case <-ctx.Done():
 			hold.Close()
+			if len(otherDatabases) > 0 {
+				return nil, fmt.Errorf("%w; %d of them follow another database, which this node adopts only if all do", ctx.Err(), len(otherDatabases))
+			}
 			return nil, ctx.Err()
 		}
 	}
@@ -106,7 +120,7 @@ func (c ClientConfig) ListPeers(ctx context.Context, history change.History) []s
 func (h *RetentionHold) mergeReply(reply *wire.Reply) {
 	h.CaptureGapEnd = max(h.CaptureGapEnd, reply.CaptureGapEnd)
 	switch history := reply.Lineage.History; {
-	case h.History == change.History{} || history.Timeline > h.History.Timeline:
+	case h.History == change.History{} || h.History.CheckTimeline(history) != nil:
 		h.History, h.CompleteFrom, h.Peers, h.FirstSeeder = history, reply.CompleteFrom, reply.Peers, reply.FirstSeeder
 		h.Lineage, h.Position, h.IsSourceWAL = reply.Lineage, reply.Position, reply.IsSourceWAL
 	case history == h.History:

@@ -78,6 +78,10 @@ func (r *receiver) readUpdates() error {
 			return err
 		}
 		if frame == nil {
+			// The heartbeats of a former primary prove nothing.
+			if err := r.conn.reply.Lineage.CheckTimeline(r.subscription.config.getLatest()); err != nil {
+				return err
+			}
 			r.relayDelay.Store(int64(state.Delay))
 			if onFresh := r.subscription.config.OnFresh; onFresh != nil && state.HeartbeatRequest > answeredRequest {
 				answeredRequest = state.HeartbeatRequest

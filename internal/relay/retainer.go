@@ -15,6 +15,7 @@ const RetainInterval = 5 * time.Second
 
 // Retainer tells every relay, also those that the node does not read, after which position the node needs the log.
 // A relay stores that position, and keeps its log from there while the node is slow, stopped or cut off, within its limits.
+// These exchanges also spread the latest timeline between the node and the relays.
 // The position is the lowest among that of SetPosition and those of the node's open RetentionHolds.
 type Retainer struct {
 	// loweredSignal is broadcast when the position may have fallen.
@@ -64,7 +65,6 @@ func (r *Retainer) getPosition() change.Position {
 
 // Run reports the position to the relays of config until ctx ends.
 func (r *Retainer) Run(ctx context.Context, config ClientConfig) {
-	config.AdmitHistory = nil // The reply has no history.
 	var reporters sync.WaitGroup
 	for _, address := range config.Addresses {
 		reporters.Go(func() {

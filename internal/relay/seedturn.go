@@ -31,7 +31,6 @@ func (c ClientConfig) KeepSeedTurn(ctx context.Context) {
 }
 
 func (c ClientConfig) requestSeedTurn(ctx context.Context, isSeeding bool) (hasTurn bool) {
-	c.AdmitHistory = nil // The reply has no history.
 	// Replicas that list the same relays in another order must ask the same one.
 	conn, errs := c.connectToAny(ctx, slices.Sorted(slices.Values(c.Addresses)), wire.Hello{Purpose: wire.PurposeSeedTurn, IsSeeding: isSeeding})
 	if conn == nil {

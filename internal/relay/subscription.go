@@ -85,7 +85,7 @@ func startSubscription(config ClientConfig, history change.History, after change
 	s := &Subscription{
 		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
 		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after, CommitTime: config.CommitTime}, keepsFrames: keepsFrames,
-		hasChangedLog: config.IsLogUnknown || config.CommitTime == 0,
+		lineage: config.Lineage, hasChangedLog: config.IsLogUnknown || config.CommitTime == 0,
 	}
 	go func() {
 		defer close(s.finished)
@@ -126,6 +126,15 @@ func (s *Subscription) NextWithFrames(ctx context.Context) (records []change.Rec
 	}
 	s.queueSignal.Broadcast()
 	return records, frames, err
+}
+
+// WaitUntilAccepted returns nil once a relay has found the subscriber's position in the primary's history, or else the error of Next.
+func (s *Subscription) WaitUntilAccepted(ctx context.Context) (err error) {
+	waitErr := s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool {
+		err = s.err
+		return err != nil || s.status.Address != ""
+	})
+	return cmp.Or(waitErr, err)
 }
 
 // RequestHeartbeat asks for a call of OnFresh with token or a later one. Tokens must increase.
@@ -174,8 +183,8 @@ func (s *Subscription) reportLogChange(position change.Position) {
 
 // setLineage requires mutex.
 func (s *Subscription) setLineage(lineage change.Lineage) {
-	if s.lineage = lineage; s.config.OnLineage != nil {
-		s.config.OnLineage(lineage)
+	if s.lineage = lineage.Extend(s.lineage, s.progress.After); s.config.OnLineage != nil {
+		s.config.OnLineage(s.lineage)
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	relayConfig.CommitTime, relayConfig.OnSource = start.CommitTime, s.relaySource.record
-	s.historyTracker.noteStart(start.History, s.getSeedStatePath())
+	relayConfig.Lineage = s.historyTracker.noteStart(start.History, s.getSeedStatePath())
 	relayConfig.OnLineage, relayConfig.OnLogChange = s.historyTracker.setLineage, s.recordLogChange
 	relayConfig.IsLogUnknown = s.restoreLogChange()
 	// No later record corrects a definition that the seed has read and a failover has lost.
@@ -92,6 +92,10 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 		return err
 	}
 	defer log.Close()
+	s.history = start.History
+	if err := s.confirmPosition(ctx, log.Subscription); err != nil {
+		return err
+	}
 	replayEnd := s.medium.GetReplayEnd()
 	subscription, publisher := log.Subscription, &replayPublisher{s.publisher, start.Position, max(replayEnd, descriptionEnd)}
 	var joiner *tablesync.SeedJoiner
@@ -105,7 +109,6 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tablesync.Synchroniz
 	var flushes flushTimer
 	defer s.subscription.Store(nil)
 	defer s.engine.Store(nil)
-	s.history = start.History
 
 	var engine *apply.Engine
 	startServices := func() {

@@ -148,11 +148,11 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		return response, err
 	}
 	return verify.Run(ctx, verify.Config{
-		LocateSnapshot: n.newAuxiliaryRelayConfig("verify").LocateSnapshot,
+		LocateSnapshot: n.newFollowingRelayConfig("verify").LocateSnapshot,
 		PrimaryDSN:     n.config.PrimaryDSN, Tables: tables, IsPartial: len(request.Tables) > 0, OverriddenSettings: n.config.Schema.OverriddenSettings,
-		MaxSnapshotAge: n.config.CopySnapshotAge, RangeBytes: n.config.CopyRangeBytes,
+		MaxSnapshotAge: n.config.CopySnapshotAge, RangeBytes: n.config.CopyRangeBytes, CheckRun: n.historyTracker.checkRun,
 		Subscribe: func(history change.History, after change.Position) verify.Subscription {
-			return relay.Subscribe(n.newAuxiliaryRelayConfig("verify"), history, after)
+			return relay.Subscribe(n.newFollowingRelayConfig("verify"), history, after)
 		},
 		OpenStore: func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error) {
 			return scan.OpenStore(ctx, n.connectDatabase, func(export func(change.Position)) error {

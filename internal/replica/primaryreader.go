@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/change"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/snapshot"
@@ -23,7 +25,8 @@ const (
 
 // primaryReader is the gateway.PrimaryReader. Clients cause its reads, so it runs one at a time, on one connection to the primary.
 type primaryReader struct {
-	dsn              string
+	connectPrimary   func(context.Context) (*pgx.Conn, error)
+	history          *historyTracker
 	connectStore     func(context.Context) (*pgx.Conn, error)
 	publisher        *snapshot.Publisher
 	logger           *slog.Logger
@@ -32,8 +35,10 @@ type primaryReader struct {
 	// mutex guards the remaining fields.
 	mutex *semaphore.Weighted
 	// conn is nil while there is no connection. idleTimer closes it.
-	conn       *pgx.Conn
-	idleTimer  *time.Timer
+	conn      *pgx.Conn
+	idleTimer *time.Timer
+	// run is the one that apply followed when conn was opened.
+	run        change.Run
 	latestCopy sequenceCopy
 	// sequenceValues are those of the latest copy, by the primary's OID.
 	sequenceValues map[uint32]sequenceValue
@@ -41,8 +46,8 @@ type primaryReader struct {
 }
 
 func (n *node) newPrimaryReader() *primaryReader {
-	return &primaryReader{dsn: n.config.PrimaryDSN, connectStore: n.connectDatabase, publisher: n.publisher, logger: n.logger,
-		mutex: semaphore.NewWeighted(1), sequenceValues: map[uint32]sequenceValue{}}
+	return &primaryReader{connectPrimary: n.connectFollowedPrimary, history: &n.historyTracker, connectStore: n.connectDatabase,
+		publisher: n.publisher, logger: n.logger, mutex: semaphore.NewWeighted(1), sequenceValues: map[uint32]sequenceValue{}}
 }
 
 func (r *primaryReader) ListDumpOmissions(ctx context.Context) (omissions string, err error) {
@@ -73,15 +78,18 @@ func (r *primaryReader) runExclusively(ctx context.Context, read func(context.Co
 	return err
 }
 
-// usePrimary needs the mutex. It repeats use on a new connection if the kept one has broken.
+// usePrimary needs the mutex. It repeats use on a new connection if the kept one has broken, or apply has left its server.
 func (r *primaryReader) usePrimary(ctx context.Context, use func(*pgx.Conn) error) (err error) {
 	isKept := r.conn != nil
 	if isKept {
 		r.idleTimer.Stop()
-	} else if r.conn, err = primary.Connect(ctx, r.dsn); err != nil {
-		return err
+	} else {
+		r.run = r.history.getHistory().GetRun()
+		if r.conn, err = r.connectPrimary(ctx); err != nil {
+			return err
+		}
 	}
-	if err = use(r.conn); err == nil {
+	if err = cmp.Or(use(r.conn), r.history.checkRun(r.run)); err == nil {
 		r.idleTimer = time.AfterFunc(primaryIdleTimeout, r.closeIdleConnection)
 		return nil
 	}

@@ -108,7 +108,9 @@ type node struct {
 	relaySource    relaySource
 	logChange      logChangeFile
 	historyTracker historyTracker
-	slowDisk       slowDiskClaim
+	// lostPositionReason is used by the supervisor only. See withdrawLostStore.
+	lostPositionReason string
+	slowDisk           slowDiskClaim
 	// ambiguousKeys is shared by all Stores.
 	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
@@ -200,7 +202,7 @@ func Run(ctx context.Context, config Config) error {
 	n.config.Schema.GetSource, n.config.Schema.OnLocalTypes = n.relaySource.get, n.announceLocalTypes
 	n.config.Schema.FatalScripts, n.config.Schema.IndexMonitor = &schema.FatalScripts{}, &n.indexMonitor
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, config.PrimaryDSN) }
-	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(connectPrimary), schema.NewTypeOIDReader(connectPrimary)
+	n.config.Schema.RowComparer, n.config.Schema.TypeOIDReader = schema.NewRowComparer(n.connectFollowedPrimary), schema.NewTypeOIDReader(connectPrimary)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{
 		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
 		GraceTime:     config.ReaderGraceTime,
@@ -342,6 +344,7 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 func (n *node) newRelayConfig() relay.ClientConfig {
 	return relay.ClientConfig{
 		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
-		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitRelay, Retainer: n.retainer,
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, Retainer: n.retainer,
+		AdmitHistory: n.timelines.AdmitRelay, GetLatest: n.getLatestHistory,
 	}
 }

@@ -128,6 +128,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return fmt.Errorf("seed: %w", err)
 		}
 		s.seedCause = nil
+		_ = s.forgetLostPosition()                             // Otherwise the first snapshot waits for a relay.
 		s.setPhase(admin.ReplicaStarting, "apply is starting") // The status shows the phase whenever apply is not running.
 	}
 	state, err := s.readSeedState()
@@ -154,6 +155,9 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(ctx context.Context, err error) {
+	if s.seedCause == nil && errors.Is(err, relay.ErrLostPosition) {
+		s.withdrawLostStore(err)
+	}
 	if store.IsDamaged(err) {
 		s.durablePosition.Store(0) // reportedPosition remains the least that a seed has to reach.
 	}

@@ -26,13 +26,15 @@ func (n *node) newSynchronizer(database string) *tablesync.Synchronizer {
 }
 
 func (n syncNode) NewRelayConfig() relay.ClientConfig {
-	config := n.newAuxiliaryRelayConfig("table copy")
+	config := n.newFollowingRelayConfig("table copy")
 	if subscription := n.subscription.Load(); subscription != nil {
 		index := max(0, slices.Index(config.Addresses, subscription.GetStatus().Address))
 		config.Addresses = slices.Concat(config.Addresses[index:], config.Addresses[:index])
 	}
 	return config
 }
+
+func (n syncNode) GetLineage() change.Lineage { return n.historyTracker.getHistory().Lineage }
 
 func (n syncNode) NewSeedConfig() seed.Config { return n.newSeedConfig() }
 

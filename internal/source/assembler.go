@@ -316,6 +316,9 @@ func (a *Assembler) Reset(history change.History) error {
 	return a.emit(change.Record{Kind: change.KindReset, History: history})
 }
 
+// NoteProgress passes position to the sink, which has every commit before it.
+func (a *Assembler) NoteProgress(position change.Position) { NoteProgress(a.sink, position) }
+
 // Flush closes the batches of slow and idle transactions, so that replicas apply them
 // before the commit, and then flushes the sink. A source calls it whenever it has no more input,
 // and at least once per second. A small transaction stays withheld, however long it is idle.

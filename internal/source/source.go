@@ -33,7 +33,21 @@ type ResumableSink interface {
 	// the records after mark are discarded.
 	RewindTo(mark changelog.Mark) error
 	// Resume reports that the source is connected, and appends the records that follow the mark.
-	Resume()
+	Resume() error
+}
+
+// ProgressSink is a Sink that learns how far the source has read beyond the last commit.
+type ProgressSink interface {
+	Sink
+	// NoteProgress follows the Append of every commit before position, through which the primary has flushed its WAL.
+	NoteProgress(position change.Position)
+}
+
+// NoteProgress does nothing unless sink is a ProgressSink.
+func NoteProgress(sink Sink, position change.Position) {
+	if progress, hasProgress := sink.(ProgressSink); hasProgress {
+		progress.NoteProgress(position)
+	}
 }
 
 // LogSink is a Sink that holds the commits of earlier Runs. Run delivers and confirms no further commit

@@ -13,6 +13,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Config struct {
 	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
 	LocateSnapshot scan.Locator
 	PrimaryDSN     string
+	// CheckRun, if set, fails unless the store follows the run of the primary's snapshot.
+	CheckRun func(change.Run) error
 	// OpenStore returns a snapshot of the store at the first possible position that is not before minimum.
 	OpenStore func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error)
 	// Subscribe returns the log after a position.
@@ -189,6 +192,16 @@ func isCausedByOtherWork(err error) bool {
 		isServerError && pgErr.Code == adminShutdown || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
+func (v *verification) checkRun(primary *scan.Snapshot) error {
+	if v.config.CheckRun == nil {
+		return nil
+	}
+	if err := v.config.CheckRun(change.Run{History: primary.History, StartTime: primary.PrimaryStartTime.UnixMicro()}); err != nil {
+		return fmt.Errorf("the primary's snapshot cannot be compared: %w", err)
+	}
+	return nil
+}
+
 // comparePending compares the pending tables at one position, and removes those that have a verdict.
 // It reports whether it has made progress and then stopped because of Config.MaxSnapshotAge.
 func (v *verification) comparePending(ctx context.Context) (isExpired bool, _ error) {
@@ -198,6 +211,9 @@ func (v *verification) comparePending(ctx context.Context) (isExpired bool, _ er
 		return false, fmt.Errorf("take a snapshot of the primary: %w", err)
 	}
 	defer primary.Close()
+	if err := v.checkRun(primary); err != nil {
+		return false, err
+	}
 	store, err := config.OpenStore(ctx, primary.Position)
 	if err != nil {
 		return false, fmt.Errorf("take a snapshot of the replica at %s: %w", primary.Position, err)
@@ -207,7 +223,7 @@ func (v *verification) comparePending(ctx context.Context) (isExpired bool, _ er
 	subscription := config.Subscribe(primary.History, primary.Position)
 	window, err := readWindow(ctx, subscription, primary.Position, store.Position, func(id change.TableID) bool { return pending[id] != nil })
 	subscription.Close()
-	if err != nil {
+	if err = cmp.Or(err, v.checkRun(primary)); err != nil {
 		return false, err
 	}
 	var tables []tablestate.Table

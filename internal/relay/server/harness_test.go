@@ -98,7 +98,9 @@ type fakeOrigin struct {
 
 var errPrimaryDown = errors.New("the fake primary is down")
 
-func (o *fakeOrigin) prepare(context.Context) error     { return nil }
+func (o *fakeOrigin) prepare(context.Context) error                { return nil }
+func (o *fakeOrigin) confirmRun(context.Context, change.Run) error { return nil }
+
 func (o *fakeOrigin) getCaptureGapEnd() change.Position { return 0 }
 func (o *fakeOrigin) describe(*admin.RelayStatus)       {}
 
@@ -218,7 +220,7 @@ func (r *testRelay) start() {
 	n, err := newNode(r.config)
 	testsupport.RequireNoError(r.t, err)
 	if n.origin = r.origin; len(r.config.Upstreams) > 0 {
-		n.origin = newUpstreamOrigin(n.config, n.admin.URL())
+		n.origin = newUpstreamOrigin(n.config, n.admin.URL(), &n.server.latest)
 	}
 	r.node = n
 	r.setTarget(n.server.listener.Addr().String())

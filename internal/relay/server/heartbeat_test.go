@@ -37,8 +37,8 @@ func (f *heartbeatFixture) startNode(config Config) *node {
 	config.DataDirectory, config.ListenAddress, config.AdminAddress = f.t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
 	n, err := newNode(config)
 	testsupport.RequireNoError(f.t, err)
-	if n.origin = newUpstreamOrigin(n.config, n.admin.URL()); config.PrimaryDSN != "" {
-		n.origin, err = newPrimaryOrigin(n.config, config.DataDirectory)
+	if n.origin = newUpstreamOrigin(n.config, n.admin.URL(), &n.server.latest); config.PrimaryDSN != "" {
+		n.origin, err = newPrimaryOrigin(n.config, config.DataDirectory, &n.server.latest)
 		testsupport.RequireNoError(f.t, err)
 	}
 	f.t.Cleanup(runInBackground(f.t, func(ctx context.Context) error {

@@ -25,6 +25,8 @@ type changeSource interface {
 	// describe fills in the source, why it was chosen, and its slot.
 	describe(status *admin.RelayStatus)
 	readLineage(ctx context.Context) (change.Lineage, error)
+	// confirmRun follows the start of each stream, and fails unless that belongs to expected.
+	confirmRun(ctx context.Context, expected change.Run) error
 	// getCaptureGapEnd returns wire.Reply.CaptureGapEnd as of the last readLineage.
 	getCaptureGapEnd() change.Position
 	// runBackground writes the heartbeats of one feed, and does any other periodic work, until ctx ends.
@@ -102,6 +104,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	if err != nil {
 		return fmt.Errorf("initialize the source: %w", err)
 	}
+	n.runs.noteNewLog(history)
 	if n.restart.reason != "" {
 		n.setRestart(logRestart{position, n.restart.reason, n.restart.lost})
 	}
@@ -130,7 +133,8 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	ctx = log.Context()
 	var described admin.RelayStatus
 	n.origin.describe(&described)
-	f := &logGeneration{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, marksRoleChanges: described.Source == SourceWAL}
+	f := &logGeneration{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, runs: &n.runs,
+		marksRoleChanges: described.Source == SourceWAL}
 	if described.Source == sourceUpstream {
 		f.cycles = newCycleDetector()
 	}
@@ -173,14 +177,19 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 
 // runSource checks the log against the primary's lineage, and streams one connection into it.
 func (n *node) runSource(ctx context.Context, f *logGeneration) error {
+	history, position := f.log.GetAppended()
+	n.runs.noteLogEnd(position)
+	if n.server.latest.getLineage().SystemID == 0 {
+		n.server.latest.setLineage(change.Lineage{History: history})
+	}
 	lineage, err := n.origin.readLineage(ctx)
 	if err != nil {
 		return err
 	}
-	history, position := f.log.GetAppended()
 	if err := lineage.CheckTimeline(history); err != nil {
 		return err
 	}
+	n.server.latest.setLineage(lineage)
 	if err := lineage.CheckPosition(history, position); err != nil {
 		for _, fork := range lineage.Forks {
 			if fork.Timeline == history.Timeline && lineage.CheckPosition(history, fork.Position) == nil {
@@ -193,7 +202,8 @@ func (n *node) runSource(ctx context.Context, f *logGeneration) error {
 	if err != nil {
 		return err
 	}
-	err = n.origin.Run(ctx, history, position, feedSink{feed: f, lineage: lineage, lastCommit: lastCommit})
+	confirmRun := func() error { return n.origin.confirmRun(ctx, lineage.GetRun()) }
+	err = n.origin.Run(ctx, history, position, feedSink{feed: f, lineage: lineage, lastCommit: lastCommit, confirmRun: confirmRun})
 	f.stopStreaming()
 	if errors.Is(err, change.ErrHistory) {
 		// After a failover since readLineage, a rewind may still save the log.

@@ -29,10 +29,13 @@ type logGeneration struct {
 	restart          logRestart
 	// cycles is nil unless the relay follows others.
 	cycles *cycleDetector
+	runs   *runTracker
 
 	streamingSignal notify.Signal
 	mutex           sync.Mutex
 	lineage         change.Lineage
+	// upstreamLineage is that of a following relay's latest connection.
+	upstreamLineage change.Lineage
 	isStreaming     bool
 	stopTime        time.Time // when streaming last stopped
 }
@@ -63,8 +66,10 @@ func (f *logGeneration) startStreaming(lineage change.Lineage) {
 	_, end := f.log.GetAppended()
 	f.commits.reset(end)
 	f.mutex.Lock()
-	if f.cycles != nil { // The upstream subscription reports it.
-		lineage.StartTime = f.lineage.StartTime
+	if f.cycles == nil {
+		lineage = f.runs.beginRun(lineage, end)
+	} else if f.upstreamLineage.History == lineage.History {
+		lineage = f.upstreamLineage
 	}
 	f.lineage, f.isStreaming = lineage, true
 	f.mutex.Unlock()
@@ -76,7 +81,20 @@ func (f *logGeneration) startStreaming(lineage change.Lineage) {
 func (f *logGeneration) noteUpstreamLineage(lineage change.Lineage) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.lineage.StartTime = lineage.StartTime
+	if f.upstreamLineage = lineage; lineage.History == f.lineage.History {
+		f.lineage = lineage
+	} else if f.isStreaming { // The log has yet to be checked against the new timeline.
+		f.isStreaming, f.stopTime = false, time.Now()
+	}
+}
+
+// renameRun gives the stream's run another ResetTime, unless the source has left that run.
+func (f *logGeneration) renameRun(run change.Run, resetTime int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isStreaming && f.lineage.GetRun() == run {
+		f.lineage = f.runs.renameRun(resetTime)
+	}
 }
 
 func (f *logGeneration) stopStreaming() {

@@ -93,6 +93,7 @@ type node struct {
 	admin        *admin.Server
 	counters     counters
 	growth       growthMeter
+	runs         runTracker
 	// restoreFormat precedes each new log, because the data directory may have been emptied.
 	restoreFormat func() error
 
@@ -128,11 +129,12 @@ func Run(ctx context.Context, config Config) error {
 	n.restoreFormat = directory.RestoreFormat
 	defer directory.KeepFormat()()
 	if len(config.Upstreams) > 0 {
-		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
+		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL(), &n.server.latest)
 		n.origin = n.server.upstream
-	} else if n.origin, err = newPrimaryOrigin(n.config, directory.Path); err != nil {
+	} else if n.origin, err = newPrimaryOrigin(n.config, directory.Path, &n.server.latest); err != nil {
 		return err
 	}
+	n.runs.load(directory.Path)
 	return n.run(ctx)
 }
 

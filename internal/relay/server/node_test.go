@@ -261,7 +261,7 @@ func (s failingSource) Run(context.Context, change.History, change.Position, sou
 func TestRepeatedDecodingErrorIsAGapAndKeepsTheSource(t *testing.T) {
 	t.Parallel()
 	config := Config{PrimaryDSN: pgtest.FormatDSN(pgtest.FindFreePort(t)), Source: SourceAuto, Logger: newTestLogger(t)}
-	origin, err := newPrimaryOrigin(config, t.TempDir())
+	origin, err := newPrimaryOrigin(config, t.TempDir(), &latestHistory{})
 	testsupport.RequireNoError(t, err)
 	origin.identity.Source = SourceWAL
 	for attempt, position := range []int{1, 1, 2, 2, 2} {

@@ -55,6 +55,7 @@ type primaryOrigin struct {
 	walSender  walSenderMonitor
 	timelines  *primary.TimelineGuard
 	promotions *primary.PromotionMonitor
+	latest     *latestHistory
 
 	// isSetupSettled is set once the set-up is no longer attempted, or a heartbeat has shown that the earlier one suffices.
 	isSetupSettled atomic.Bool
@@ -72,11 +73,12 @@ type primaryOrigin struct {
 	slotRetainedBytes, slotLimitBytes int64
 }
 
-func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
+func newPrimaryOrigin(config Config, directory string, latest *latestHistory) (*primaryOrigin, error) {
 	timelines, err := primary.OpenTimelineGuard(config.PrimaryDSN, directory)
 	if err != nil {
 		return nil, err
 	}
+	latest.guard = timelines
 	// A data directory of an earlier release has the timeline only in its log.
 	if checkpoint, err := changelog.ReadCheckpoint(getLogDirectory(directory)); err == nil {
 		_ = timelines.AdmitHistory(checkpoint.History)
@@ -91,7 +93,7 @@ func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 	watermark := datadir.ReadHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
 	return &primaryOrigin{
 		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
-		identity: stored, watermark: watermark, replicaIdentities: identities,
+		identity: stored, watermark: watermark, replicaIdentities: identities, latest: latest,
 	}, err
 }
 
@@ -260,9 +262,9 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
 	defer cancel()
-	var startTime int64
+	var run change.Run
 	if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		if startTime, err = primary.ReadStartTime(ctx, conn); err != nil {
+		if run, err = primary.ReadRun(ctx, conn.PgConn()); err != nil {
 			return err
 		}
 		return o.advanceWatermark(ctx, conn)
@@ -275,7 +277,7 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	}
 	defer primary.Close(conn)
 	lineage, err := primary.ReadHistory(ctx, conn)
-	lineage.StartTime = startTime
+	lineage.StartTime, lineage.ResetTime = run.StartTime, run.ResetTime // confirmRun compares them with the history.
 	return lineage, err
 }
 
@@ -335,8 +337,9 @@ func (o *primaryOrigin) checkPromotions(ctx context.Context, f *logGeneration) e
 	err := o.timelines.AdmitHistory(lineage.History)
 	if err != nil {
 		o.capture.disconnectSource(err)
+		return err
 	}
-	return err
+	return o.latest.checkReport(o.promotions)
 }
 
 // checkStreamedDatabase stops the source if another database has taken the name of the one that it decodes. A rename ends no physical replication connection.
@@ -379,6 +382,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 	defer session.Close()
 	var failures errorlog.Limiter
 	var settingsReader primary.LoadedSettingsReader
+	var runs runPoller
 	setupCtx := ctx
 	defer o.capture.setups.Wait()
 	for isClaimed := false; ctx.Err() == nil; {
@@ -388,6 +392,9 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 				sampleErr = o.walSender.takeSample(ctx, conn, current.getSlotName())
 			}
 			if err := o.checkStreamedDatabase(ctx, conn, f); err != nil {
+				return err
+			}
+			if err := runs.checkRun(ctx, conn, f, o.capture.disconnectSource); err != nil {
 				return err
 			}
 			if err := o.capture.checkObjects(ctx, setupCtx, conn, o.isChecked.Load()); err != nil {

@@ -45,6 +45,7 @@ type server struct {
 	known     knownFollowers
 	seedTurns seedTurns
 	seeders   seederQueue
+	latest    latestHistory
 	// getCaptureGapEnd returns wire.Reply.CaptureGapEnd.
 	getCaptureGapEnd func() change.Position
 
@@ -96,13 +97,18 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		return
 	}
 	client := &session{conn: conn, socket: socket, hello: hello, reportTime: time.Now()}
+	s.latest.noteHello(hello)
+	writeReply := func(reply *wire.Reply) error {
+		reply.Latest = s.getLatestLineage()
+		return conn.WriteReply(reply)
+	}
 	if hello.Purpose == wire.PurposeRetain {
 		s.known.retain(client.getStatus().AdminURL, hello.After)
-		_ = conn.WriteReply(&wire.Reply{})
+		_ = writeReply(&wire.Reply{})
 		return
 	}
 	if hello.Purpose == wire.PurposeSeedTurn {
-		_ = conn.WriteReply(s.answerSeedTurn(client))
+		_ = writeReply(s.answerSeedTurn(client))
 		return
 	}
 	defer client.release()
@@ -124,10 +130,10 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	}
 	reply, err := s.admitSession(ctx, client, firstSeeder)
 	if err != nil {
-		_ = conn.WriteReply(&wire.Reply{Refusal: wire.NewRefusal(err)})
+		_ = writeReply(&wire.Reply{Refusal: wire.NewRefusal(err)})
 		return
 	}
-	if conn.WriteReply(reply) != nil || hello.Purpose == wire.PurposeLocate || socket.SetDeadline(time.Time{}) != nil {
+	if writeReply(reply) != nil || hello.Purpose == wire.PurposeLocate || socket.SetDeadline(time.Time{}) != nil {
 		return
 	}
 	if hello.Purpose != wire.PurposeSubscribe {
@@ -166,7 +172,7 @@ func (s *server) admitSession(ctx context.Context, client *session, firstSeeder 
 		if client.cursor, reply, err = client.feed.openCursor(ctx, client.hello); err != nil {
 			return nil, err
 		}
-		client.primaryStartTime = reply.Lineage.StartTime
+		client.primaryRun = reply.Lineage.GetRun()
 	case wire.PurposeLocate:
 		if s.upstream != nil { // The log that it sends omits the transaction ids.
 			return s.upstream.forwardRequest(ctx, *client.hello)

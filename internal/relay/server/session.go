@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
@@ -26,8 +27,8 @@ type session struct {
 	feed   *logGeneration
 	cursor *changelog.Cursor // nil for a hold
 	pin    *changelog.Pin    // nil unless it is a hold
-	// primaryStartTime is that of the reply's lineage. Only another reply can tell a subscriber of a new one.
-	primaryStartTime int64
+	// primaryRun is that of the reply's lineage. Only another reply can tell a subscriber of a new one.
+	primaryRun change.Run
 
 	creditSignal notify.Signal
 	mutex        sync.Mutex
@@ -160,8 +161,8 @@ func (s *session) sendFrames(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if lineage, _ := s.feed.getLineage(); lineage.StartTime != s.primaryStartTime {
-			return errors.New("the primary's start time has changed")
+		if lineage, _ := s.feed.getLineage(); lineage.StartTime != s.primaryRun.StartTime || lineage.ResetTime != s.primaryRun.ResetTime {
+			return errors.New("the primary's run has changed")
 		}
 		count, previousBytes := 0, sentBytes
 		for ; count < len(frames) && sentBytes < creditBytes; count++ {

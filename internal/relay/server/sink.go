@@ -23,6 +23,8 @@ type feedSink struct {
 	feed       *logGeneration
 	lineage    change.Lineage // the log was checked against it before the source connected
 	lastCommit changelog.Commit
+	// confirmRun fails unless the source's connection belongs to the run of lineage.
+	confirmRun func() error
 }
 
 // GetLastCommit implements source.LogSink.
@@ -36,9 +38,15 @@ func (s feedSink) Append(record *change.Record) error {
 		if s.lineage.CheckPosition(record.History, position) != nil {
 			return fmt.Errorf("%w to system %d, timeline %d", errLineageChanged, record.History.SystemID, record.History.Timeline)
 		}
+		if err := s.confirmRun(); err != nil {
+			return err
+		}
 	}
 	if err := f.log.Append(record); err != nil {
 		return err
+	}
+	if record.IsCommit() {
+		s.NoteProgress(record.Position)
 	}
 	f.commits.addRecord(record)
 	f.cycles.observeRecord(record)
@@ -88,4 +96,13 @@ func (s feedSink) RewindTo(mark changelog.Mark) error {
 }
 
 // Resume implements source.ResumableSink.
-func (s feedSink) Resume() { s.feed.startStreaming(s.lineage) }
+func (s feedSink) Resume() error {
+	err := s.confirmRun()
+	if err == nil {
+		s.feed.startStreaming(s.lineage)
+	}
+	return err
+}
+
+// NoteProgress implements source.ProgressSink.
+func (s feedSink) NoteProgress(position change.Position) { s.feed.runs.advanceEnd(position) }

@@ -49,6 +49,7 @@ func (n *node) getStatus() admin.RelayStatus {
 		FollowerURLs: n.server.followers.listURLs(),
 	}
 	status.MissingFollowerURLs = n.server.known.listMissing(status.FollowerURLs)
+	status.Latest = n.server.getLatestLineage().History
 	n.origin.describe(&status)
 	n.mutex.Lock()
 	f, phase, failure := n.feed, n.phase, n.failure

@@ -13,6 +13,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/source"
 )
@@ -22,6 +23,7 @@ const sourceUpstream = "upstream"
 // upstreamOrigin follows other relays. It has no slot and never connects to the primary.
 type upstreamOrigin struct {
 	config relay.ClientConfig
+	latest *latestHistory
 	// isSourceWAL is that of the latest wire.Reply.
 	isSourceWAL atomic.Bool
 	// captureGapEnd is the change.Position of the latest hold.
@@ -42,13 +44,15 @@ type upstreamProof struct {
 	position change.Position
 }
 
-func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
+func newUpstreamOrigin(config Config, adminURL string, latest *latestHistory) *upstreamOrigin {
 	host, _ := os.Hostname() // The name is only a label.
-	o := &upstreamOrigin{}
+	o := &upstreamOrigin{latest: latest}
+	latest.guard = primary.OpenUpstreamGuard(config.DataDirectory, config.Upstreams)
 	o.config = relay.ClientConfig{
 		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger, IsRelay: true,
 		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof, OnSource: o.isSourceWAL.Store,
 		LastHeartbeatPath: filepath.Join(config.DataDirectory, relay.LastHeartbeatFileName),
+		AdmitHistory:      latest.guard.AdmitRelay, GetLatest: latest.getKnownHistory, GetReport: latest.getForwardedHistory,
 	}
 	o.config.Retainer = relay.NewRetainer()
 	return o
@@ -66,7 +70,9 @@ func (o *upstreamOrigin) describe(status *admin.RelayStatus) {
 func (o *upstreamOrigin) acquireHold(ctx context.Context) (*relay.RetentionHold, error) {
 	timeoutCtx, cancel := context.WithTimeout(ctx, relay.HandshakeTimeout+time.Second)
 	defer cancel()
-	hold, err := relay.Hold(timeoutCtx, o.config)
+	config := o.config
+	config.Database = o.latest.getLineage().History
+	hold, err := relay.Hold(timeoutCtx, config)
 	if err != nil {
 		return nil, fmt.Errorf("no upstream relay among %s is streaming: %w", strings.Join(o.config.Addresses, ", "), err)
 	}
@@ -97,6 +103,9 @@ func (o *upstreamOrigin) readLineage(ctx context.Context) (change.Lineage, error
 	o.isSourceWAL.Store(hold.IsSourceWAL)
 	return hold.Lineage, nil
 }
+
+// confirmRun has nothing to do, because each reply of an upstream relay has its run.
+func (o *upstreamOrigin) confirmRun(context.Context, change.Run) error { return nil }
 
 // Initialize starts at the beginning of the upstream log, so that this relay can serve whoever that one can.
 func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {

@@ -52,14 +52,14 @@ func (c *Conn) ReadHello() (*Hello, error) {
 	return hello, c.readHandshake(TypeHello, maxHelloBytes, hello)
 }
 
-// ReadReply reads the relay's preamble and Reply. A refusal is returned as the error.
+// ReadReply reads the relay's preamble and Reply. A refusal is also returned as the error.
 func (c *Conn) ReadReply() (*Reply, error) {
 	reply := new(Reply)
 	if err := c.readHandshake(TypeReply, maxReplyBytes, reply); err != nil {
 		return nil, err
 	}
 	if reply.Refusal != nil {
-		return nil, reply.Refusal
+		return reply, reply.Refusal
 	}
 	return reply, nil
 }

@@ -63,6 +63,9 @@ type Hello struct {
 	// LogVersion is the newest changelog.FormatVersion that the client reads. Zero means 1.
 	LogVersion int `json:"log_version,omitempty"`
 
+	// Latest is the latest history that the client knows of, or zero.
+	Latest change.History `json:"latest,omitzero"`
+
 	// The relay continues from Bookmark if it can, and otherwise from After on History.
 	History  change.History     `json:"history"`
 	After    change.Position    `json:"after"`
@@ -88,6 +91,8 @@ type Heartbeat struct {
 // Reply answers a Hello.
 type Reply struct {
 	Refusal *Refusal `json:"refusal,omitempty"`
+	// Latest has the latest timeline that the relay knows of, with its forks if it has read them. A refusal has it too, unless it denies the token.
+	Latest change.Lineage `json:"latest,omitzero"`
 
 	Lineage      change.Lineage  `json:"lineage"`
 	CompleteFrom change.Position `json:"complete_from"`

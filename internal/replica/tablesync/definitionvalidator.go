@@ -23,6 +23,8 @@ type definitionValidator struct {
 	conn       *pgx.Conn
 	tables     []tablestate.Table
 	enumLabels map[uint32]string
+	// checkHistory, if set, is a further check.
+	checkHistory func() error
 }
 
 // newDefinitionGuard guards those of noted whose definition has not changed since they were loaded.
@@ -70,6 +72,11 @@ func (g *definitionValidator) listUnchangedTables(ctx context.Context) ([]tables
 
 // check returns errCopyOutdated if a definition has changed.
 func (g *definitionValidator) check(ctx context.Context) error {
+	if g.checkHistory != nil {
+		if err := g.checkHistory(); err != nil {
+			return err
+		}
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	unchanged, err := g.listUnchangedTables(ctx)

@@ -38,6 +38,8 @@ type Node interface {
 	// NewRelayConfig is for a subscriber that is no node of the fleet. It prefers the relay that the main engine reads.
 	NewRelayConfig() relay.ClientConfig
 	NewSeedConfig() seed.Config
+	// GetLineage returns the one that the main engine follows. NewRelayConfig accepts only the relays of its run.
+	GetLineage() change.Lineage
 	// ListPeers returns the gateway addresses of the other replicas of history.
 	ListPeers(ctx context.Context, history change.History) []string
 	// ConfirmPrimarySnapshot fails unless the log continues a snapshot of the primary's postmaster that started at startTime.

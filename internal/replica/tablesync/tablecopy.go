@@ -66,6 +66,10 @@ func (s *Synchronizer) copyTables(ctx context.Context, conn *pgx.Conn, attempt c
 		return err
 	}
 	defer source.Close()
+	lineage := s.node.GetLineage()
+	if err := checkSourceHistory(source, lineage); err != nil {
+		return err
+	}
 	hold.Advance(source.Position)
 	timeout := PositionTimeout
 	if source.IsFromPrimary() {
@@ -85,6 +89,12 @@ func (s *Synchronizer) copyTables(ctx context.Context, conn *pgx.Conn, attempt c
 	guard, err := newDefinitionGuard(ctx, conn, source.Tables)
 	if err != nil {
 		return err
+	}
+	guard.checkHistory = func() error {
+		if s.node.GetLineage().GetRun() != lineage.GetRun() { // The catch-up can have read commits that the main engine will never get.
+			return fmt.Errorf("%w, or the primary has restarted", errCopyOutdated)
+		}
+		return nil
 	}
 	var isPaused bool
 	if len(guard.tables) > 0 {
@@ -123,12 +133,19 @@ func (s *Synchronizer) openSource(ctx context.Context, hold *relay.RetentionHold
 			return nil, err
 		}
 	}
-	source, err := seed.BeginTableCopy(ctx, config, s.config.Store.Database, tables, attempt.prefersPrimary)
-	if err == nil && !source.IsFromPrimary() && source.History != hold.History {
-		source.Close()
-		return nil, fmt.Errorf("the %s has history %+v, but the relay has %+v", source.Source, source.History, hold.History)
+	return seed.BeginTableCopy(ctx, config, s.config.Store.Database, tables, attempt.prefersPrimary)
+}
+
+// checkSourceHistory fails unless the position of source is comparable with those of an engine that follows lineage.
+func checkSourceHistory(source *seed.TableCopy, lineage change.Lineage) error {
+	run := change.Run{History: source.History}
+	if source.IsFromPrimary() {
+		run.StartTime = source.PrimaryStartTime.UnixMicro()
 	}
-	return source, err
+	if !run.IsSame(lineage.GetRun()) {
+		return fmt.Errorf("the %s has %s, but the replica follows %s", source.Source, run, lineage.GetRun())
+	}
+	return nil
 }
 
 // waitUntilFresh delays a copy while the engine has a backlog, which it would have to apply before the snapshot can be read.

@@ -74,7 +74,9 @@ func (r *receiver) run(decoder *decoder) error {
 			walEnd := change.Position(input.readUint64())
 			input.readBytes(8) // send time
 			r.feedback.handleKeepalive(walEnd, input.readByte() != 0)
-			err = input.checkEnd()
+			if err = input.checkEnd(); err == nil {
+				decoder.assembler.NoteProgress(walEnd)
+			}
 		default:
 			err = fmt.Errorf("%w: unknown replication message %q", errProtocol, kind)
 		}

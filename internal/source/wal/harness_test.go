@@ -93,7 +93,10 @@ func (f *follower) RewindTo(mark changelog.Mark) error {
 	return cmp.Or(f.recorder.Truncate(int(mark.Offset)), errRewound)
 }
 
-func (f *follower) Resume() { f.resumeCount.Add(1) }
+func (f *follower) Resume() error {
+	f.resumeCount.Add(1)
+	return nil
+}
 
 func (f *follower) getPosition() change.Position {
 	if committed := f.recorder.GetCommitted(); len(committed) > 0 {

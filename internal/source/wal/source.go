@@ -133,7 +133,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		err = assembler.Reset(live.lineage.History)
 	} else {
 		s.config.Logger.Info("the WAL decoder continues at its resume point", "position", d.position, "checkpoint", from.Position)
-		resumable.Resume()
+		err = resumable.Resume()
 	}
 	if err != nil {
 		return err
@@ -149,8 +149,11 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		// The commits before a failure are valid.
 		defer func() { _ = sink.Flush() }()
 		return live.run(ctx, func(records []xlog.Record, isDrained bool) error {
-			if err := checkpoints.decodeRecords(d, records, observer); err != nil || !isDrained {
+			if err := checkpoints.decodeRecords(d, records, observer); err != nil {
 				return err
+			}
+			if source.NoteProgress(sink, d.position); !isDrained {
+				return nil
 			}
 			return assembler.Flush()
 		})
