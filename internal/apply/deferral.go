@@ -44,8 +44,10 @@ type DeferralStore interface {
 	NewScope() DeferralScope
 	// ConnectDeferred is Connect for a session whose schema changes neither suspend nor resume snapshots.
 	ConnectDeferred(ctx context.Context) (Session, error)
-	// SaveDeferred commits records of commits. writer has no transaction.
-	SaveDeferred(ctx context.Context, writer Session, commits []change.DeferredCommit) error
+	// SaveDeferred commits records of commits, and makes the store refuse scans of addedTables. writer has no transaction.
+	SaveDeferred(ctx context.Context, writer Session, commits []change.DeferredCommit, addedTables []change.TableID) error
+	// ReleaseDeferredTables ends those refusals for later snapshots. The queue is empty, and writer has no transaction.
+	ReleaseDeferredTables(ctx context.Context, writer Session) error
 	// CommitDeferred commits the transaction of writer together with the removal of the records from first through last.
 	CommitDeferred(ctx context.Context, writer Session, first, last change.Position) error
 	// RecoverDeferred removes the records after decided, and returns the others in order.
@@ -64,6 +66,8 @@ type DeferralPublisher interface {
 	// DeferNames makes names unusable on the next snapshot and all later ones, until EndDeferral.
 	DeferNames(names []change.NameGroup)
 	EndDeferral()
+	// BeginPlanEpoch makes readers plan their statements again on the next snapshot. The store refuses a scan only in planning.
+	BeginPlanEpoch()
 	// BeginBarrier is a change.Barrier that may run during Publisher.Publish.
 	BeginBarrier(ctx context.Context, scope change.BarrierScope) error
 }
@@ -73,10 +77,11 @@ type deferral struct {
 	scope DeferralScope
 	// tables are the relations of scope.
 	tables map[change.TableID]bool
-	// staged and stagedNames belong to the unit that the leader is about to commit.
-	staged      []deferredCommit
-	stagedNames []change.NameGroup
-	byteCount   int
+	// staged, stagedNames and stagedTables belong to the unit that the leader is about to commit.
+	staged       []deferredCommit
+	stagedNames  []change.NameGroup
+	stagedTables []change.TableID
+	byteCount    int
 }
 
 // leaderRound describes the catalog changes among the commits that the leader has taken from the inbox together.
@@ -195,6 +200,7 @@ func (e *Engine) planDeferral(ctx context.Context, outline commitOutline) (_ *ch
 			extended.tables[id] = true
 		}
 		e.deferral, extended.stagedNames = extended, append(extended.stagedNames, extension.Names...)
+		extended.stagedTables = append(extended.stagedTables, extension.Tables...)
 	}, nil
 }
 
@@ -377,8 +383,13 @@ func (e *Engine) saveStagedCommits(ctx context.Context) error {
 	for index, staged := range e.deferral.staged {
 		commits[index] = staged.DeferredCommit
 	}
+	if len(e.deferral.stagedTables) > 0 {
+		e.config.Deferral.BeginPlanEpoch()
+	}
 	defer crashpoint.Pass(crashpoint.AfterDeferredSave)
-	return e.callStore("record deferred changes", sessions, func() error { return e.deferralStore.SaveDeferred(ctx, sessions[0], commits) })
+	return e.callStore("record deferred changes", sessions, func() error {
+		return e.deferralStore.SaveDeferred(ctx, sessions[0], commits, e.deferral.stagedTables)
+	})
 }
 
 // queueStagedCommits follows the decisions of their unit, and precedes its snapshot. It takes and returns the argument of finishUnit.
@@ -404,7 +415,7 @@ func (e *Engine) queueStagedCommits(catalog rowset.Catalog) rowset.Catalog {
 		}
 		e.deferredQueue.addCommits(d.staged)
 	})
-	d.staged, d.stagedNames, d.byteCount = nil, nil, 0
+	d.staged, d.stagedNames, d.stagedTables, d.byteCount = nil, nil, nil, 0
 	return catalog
 }
 
@@ -413,6 +424,14 @@ func (e *Engine) isDeferredQueueFull() (isFull bool) {
 		isFull = e.deferredQueue != nil && e.deferredQueue.byteCount+e.deferral.byteCount > maxDeferredBytes
 	})
 	return isFull
+}
+
+func (e *Engine) releaseDeferredTables(ctx context.Context) error {
+	sessions, err := e.acquireBatchSessions(ctx, 0, 1)
+	if err != nil {
+		return err
+	}
+	return e.callStore("release the deferred tables", sessions, func() error { return e.deferralStore.ReleaseDeferredTables(ctx, sessions[0]) })
 }
 
 // endDeferral waits until the queue is empty, takes its tables back, and publishes a snapshot on which they can be used.
@@ -424,6 +443,9 @@ func (e *Engine) endDeferral(ctx context.Context) error {
 	ended := e.waitForDeferredQueue()
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if err := e.releaseDeferredTables(ctx); err != nil {
+		return err
 	}
 	catalog := maps.Clone(e.shared.Catalog)
 	for id := range e.deferral.tables {

@@ -35,6 +35,7 @@
 //  2. A commit's part is recorded before its decision, and applied only afterwards, in the transaction that removes the record.
 //     Recovery discards the records after the latest decision, and applies the others before it publishes.
 //  3. Each snapshot of a deferral has the names of its scope so far, and no statement on it can use one, also after the deferral.
+//     The store itself refuses a scan of the scope's tables on such a snapshot.
 //     For earlier snapshots, the queue's session calls the barriers that the leader would.
 //  4. The leader's catalog lacks the scope's tables, so batches and workers skip their rows. A stream that changes the catalog is not routed past the first deferred commit.
 //  5. What needs the store whole waits for the deferral's end: a request, GetCommitted, a change of log, and a commit that

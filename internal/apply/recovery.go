@@ -107,6 +107,9 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 		if kept, err = commit.Recover(ctx, recovery); err == nil {
 			err = e.recoverDeferredQueue(ctx, sessions[0], deferred)
 		}
+		if err == nil && e.deferralStore != nil && e.config.Deferral != nil {
+			err = e.deferralStore.ReleaseDeferredTables(ctx, sessions[0])
+		}
 		if err == nil {
 			catalog, err = sessions[0].LoadCatalog(ctx, previous.catalog)
 		}

@@ -98,11 +98,12 @@ func (s *session) finishLogin() bool {
 // fireLoginTriggers accepts any published snapshot, because a client must be able to log in to a stale replica.
 func (s *session) fireLoginTriggers() bool {
 	const sql = "SELECT slipstream.fire_login_triggers() WHERE slipstream.current_setting('event_triggers', false)::boolean"
-	s.beginRead(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.requirement.WaitTimeout}, nil)
-	if !s.hasError && s.prepareQuery(&statement.Statement{Words: statement.AppendWords(nil, sql)}) {
-		s.backend.queueCommand(command{sql: sql}, responseCollect)
+	query := &statement.Statement{Words: statement.AppendWords(nil, sql)}
+	s.beginRead(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.requirement.WaitTimeout}, query)
+	if !s.hasError && s.prepareQuery(query) {
+		// The client gets no row, so nothing else compares the triggers with the changes since the snapshot.
+		s.backend.queueRowQuery(sql, func([]string) { s.checkInterruption() })
 		s.drain()
-		s.backend.takeValues(0)
 	}
 	s.transaction.needsCommit = true
 	s.endTransaction(true)
@@ -138,10 +139,22 @@ func (s *session) relayStartupResponses() bool {
 	return s.fatalError == nil
 }
 
+// queueLoginSchemaLookup records the search path and the role to which a RESET returns. The session keeps them if their defaults change.
+func (s *session) queueLoginSchemaLookup() {
+	for _, name := range []string{"search_path", "role", "session_authorization"} {
+		s.backend.queueRowQuery("SHOW "+name, func(values []string) {
+			for _, word := range statement.AppendWords(nil, values[0]) {
+				addToSet(&s.login.resolution.schemaWords, word)
+			}
+		})
+	}
+}
+
 // readLoginSettings refuses the login if its options or the role's defaults hold an invalid value.
 func (s *session) readLoginSettings() bool {
 	s.subscribeToReports()
 	s.queueMark(endTraceSQL, 0, 0)
+	s.queueLoginSchemaLookup()
 	values, ok := s.showSettings()
 	if !ok {
 		s.abort(pgwire.NewError(pgerrcode.InternalError, "could not read the session's settings"))

@@ -61,6 +61,12 @@ const (
 	kindParameter unavailableKind = "parameter"
 	// kindLibrary is a function in C. It is like kindSuperuser if its library can ask whether the caller is one.
 	kindLibrary unavailableKind = "library"
+	// kindSQLLibrary is a function in C that is not immutable. It can run any SQL if its library imports the server's interface for that.
+	kindSQLLibrary unavailableKind = "sql_library"
+	// kindExternal is a volatile function that is not known to keep its effects inside the transaction, so its caller cannot run twice.
+	kindExternal unavailableKind = "external"
+	// kindSettingClause is an extension's function with a SET clause of the gateway's settings. Any other such function is a placeholder.
+	kindSettingClause unavailableKind = "setting_clause"
 	// kindCatalog is a system catalog with a column that plantrace refuses under some snapshots.
 	kindCatalog unavailableKind = "catalog"
 )
@@ -68,7 +74,13 @@ const (
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
 	kindParameter: namesSuperuserParameter, kindLocale: namesMissingLocale, kindCatalog: readsUnreplicatedData,
+	kindSQLLibrary: computesSQL | changesSettings, kindExternal: hasExternalEffects, kindSettingClause: hasSettingClause,
 }
+
+// requiredImports has the prefix of a symbol without which a library has no function of the kind.
+var requiredImports = map[unavailableKind]string{kindLibrary: "superuser", kindSQLLibrary: "SPI_"}
+
+type libraryImport struct{ path, symbolPrefix string }
 
 type unavailableObject struct {
 	kind unavailableKind
@@ -88,15 +100,19 @@ func (c *definitionCache) listUnavailableObjects(ctx context.Context, conn *pgx.
 		return object, err
 	})
 	return slices.DeleteFunc(objects, func(object unavailableObject) bool {
-		if _, isKnown := c.checksSuperuser[object.library]; !isKnown && object.kind == kindLibrary {
-			c.checksSuperuser[object.library] = importsSuperuserCheck(object.library)
+		required := libraryImport{object.library, requiredImports[object.kind]}
+		if required.symbolPrefix == "" {
+			return false
 		}
-		return object.kind == kindLibrary && !c.checksSuperuser[object.library]
+		if _, isKnown := c.hasImport[required]; !isKnown {
+			c.hasImport[required] = importsSymbol(required.path, required.symbolPrefix)
+		}
+		return !c.hasImport[required]
 	}), err
 }
 
-// importsSuperuserCheck is also true for a library that cannot be read.
-func importsSuperuserCheck(path string) bool {
+// importsSymbol is also true for a library that cannot be read.
+func importsSymbol(path, prefix string) bool {
 	if filepath.Ext(path) != ".so" {
 		path += ".so"
 	}
@@ -106,7 +122,7 @@ func importsSuperuserCheck(path string) bool {
 	}
 	defer library.Close()
 	symbols, err := library.ImportedSymbols()
-	return err != nil || slices.ContainsFunc(symbols, func(symbol elf.ImportedSymbol) bool { return strings.HasPrefix(symbol.Name, "superuser") })
+	return err != nil || slices.ContainsFunc(symbols, func(symbol elf.ImportedSymbol) bool { return strings.HasPrefix(symbol.Name, prefix) })
 }
 
 // addUnavailableObjects precedes the propagation of effects through the definitions.
@@ -165,6 +181,8 @@ func (s *session) checkHandlers(found statementEffects) *pgwire.Error {
 	switch {
 	case found&setsUnknownSetting != 0:
 		return errUnknownSetting
+	case found&hasSettingClause != 0:
+		return errSettingClause
 	case found&catchesErrors == 0:
 		return nil
 	case found&(usesMissingName|callsDeniedFunction) != 0, found&computesSQL != 0 && s.definitionIndex.hasMissingName:

@@ -12,8 +12,9 @@ import (
 	"slipstream/internal/snapshot"
 )
 
-// A snapshot can lack the schema changes that apply has deferred, and the later rows of their tables. The store has no guard
-// for that, so this file keeps each statement that can reach one of snapshot.DeferredNames from running on it.
+// A snapshot can lack the schema changes that apply has deferred, and the later rows of their tables. The store refuses to scan
+// those tables (slipstream.check_deferral). This file makes a statement that can reach one of snapshot.DeferredNames wait before it runs,
+// because not every statement can run twice. It alone covers views, functions and catalogs, which have no guard.
 
 var errDeferredChanges = &pgwire.Error{Code: pgerrcode.SerializationFailure,
 	Message: "the replica is still applying a large schema change to a relation or catalog that the statement may use",

@@ -76,9 +76,10 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 // pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
 // pg_class, pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
+// A function in C has its name as a word, so a tree that calls it by its OID gets the effects of that name.
 // Any word of another procedural language can run SQL or catch an error. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
-	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
+	SELECT oid, is_mutable, convert_to(concat_ws(' ', source, CASE WHEN prolang = 13 THEN name END,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1259|1260|2613|2995|',
 			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
@@ -191,9 +192,9 @@ type definitionCache struct {
 	conn        *pgx.Conn
 	versions    []definitionVersion
 	unavailable []unavailableObject
-	// checksSuperuser caches importsSuperuserCheck.
-	checksSuperuser map[string]bool
-	bodies          map[definitionVersion]definitionBody
+	// hasImport caches importsSymbol.
+	hasImport map[libraryImport]bool
+	bodies    map[definitionVersion]definitionBody
 	// batchTimeout doubles whenever a batch exceeds it, so that definitions of any size are loaded.
 	batchTimeout time.Duration
 }
@@ -262,7 +263,7 @@ func describeLoadFailure(err error) *pgwire.Error {
 func (c *definitionCache) listVersions() (versions []definitionVersion, unavailable []unavailableObject, err error) {
 	err = c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error {
 		if c.conn != conn { // A new seed can repeat OIDs and transaction IDs.
-			c.conn, c.versions, c.bodies, c.checksSuperuser = conn, nil, map[definitionVersion]definitionBody{}, map[string]bool{}
+			c.conn, c.versions, c.bodies, c.hasImport = conn, nil, map[definitionVersion]definitionBody{}, map[libraryImport]bool{}
 		}
 		if unavailable, err = c.listUnavailableObjects(ctx, conn); err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 
 // statementEffects is the set of things that a statement may do, by itself or through the definitions that it names.
 // They are derived from its words. An effect that the statement does not really have costs only time.
-type statementEffects uint32
+type statementEffects uint64
 
 const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
@@ -31,6 +31,8 @@ const (
 	movesCursor
 	// runsCommandDirectly is set unless all those commands are in string constants, which only computed SQL can run.
 	runsCommandDirectly
+	// hasExternalEffects is set if it may call a function of kindExternal.
+	hasExternalEffects
 	// computesSQL is set if it may run SQL whose words are unknown.
 	computesSQL
 	namesIsolationLevel
@@ -44,6 +46,8 @@ const (
 	namesSequenceColumn
 	// setsUnknownSetting is set if it may run SET or RESET on a misspelled name of the gateway's settings.
 	setsUnknownSetting
+	// hasSettingClause is set if it may call a function of kindSettingClause.
+	hasSettingClause
 	// needsTrace is set by findEffects for the queries that need queueTrace.
 	needsTrace
 

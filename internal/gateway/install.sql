@@ -230,9 +230,17 @@ BEGIN
     WHERE i.classoid = 'pg_proc'::regclass AND NOT starts_with(proname, 'slipstream_builtin_') AND initprivs::text !~ '[{,]=X'
         AND NOT has_function_privilege('slipstream_superusers', p.oid, 'EXECUTE');
 
-    RETURN QUERY SELECT 'library', oid, proname::text, CASE WHEN starts_with(probin, '/') THEN probin ELSE concat(
+    -- PostGIS runs SQL only to read its own table spatial_ref_sys. The volatile functions of the listed libraries draw random numbers or read the server's state.
+    RETURN QUERY SELECT k.kind, oid, proname::text, CASE WHEN starts_with(probin, '/') THEN probin ELSE concat(
         (SELECT setting FROM pg_config() c WHERE c.name = 'PKGLIBDIR'), '/', regexp_replace(probin, '^[$]libdir/', '')) END
-    FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL;
+    FROM pg_proc, LATERAL (VALUES ('library', true), ('sql_library', provolatile <> 'i' AND probin !~ '^[$]libdir/postgis'),
+        ('external', provolatile = 'v' AND probin !~ '^[$]libdir/(postgis.*|uuid-ossp|pgcrypto|tablefunc|pg_stat_statements)$')) k(kind, is_of_kind)
+    WHERE oid >= 16384 AND probin IS NOT NULL AND is_of_kind;
+    RETURN QUERY SELECT 'external', oid, proname::text, '' FROM pg_proc
+    WHERE oid >= 16384 AND provolatile = 'v' AND prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql');
+    RETURN QUERY SELECT 'setting_clause', oid, proname::text, '' FROM pg_proc p WHERE oid >= 16384 AND proconfig IS NOT NULL
+        AND EXISTS (SELECT FROM unnest(proconfig) clause WHERE clause COLLATE "C" ~* '^slipstream[.]')
+        AND EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e');
 
     -- A library defines its parameters when it is loaded.
     FOR function_oid IN SELECT min(oid) FROM pg_proc WHERE oid >= 16384 AND probin IS NOT NULL GROUP BY probin LOOP

@@ -11,7 +11,7 @@ import (
 )
 
 // lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, moves or closes
-// a cursor that outlives the rollback, uses dblink, or draws from a seeded generator. Such a statement is never repeated, and never follows an error of the gateway's own.
+// a cursor that outlives the rollback, calls a function such as dblink, or draws from a seeded generator. Such a statement is never repeated, and never follows an error of the gateway's own.
 type lastingEffects struct {
 	isPossible bool
 	// statementName is the statement that PREPARE creates, and cursorNames holds the cursors that may move.
@@ -51,7 +51,7 @@ func (s *session) findLastingEffects(next *statement.Statement, found statementE
 	case found&computesSQL != 0 && s.block.Load().effects&namesRequirement != 0:
 		effects.movesAnyCursor = s.transaction.hasSavepoint
 	}
-	effects.isPossible = effects.isPossible || found&preparesStatement != 0 || len(effects.cursorNames) > 0
+	effects.isPossible = effects.isPossible || found&(preparesStatement|hasExternalEffects) != 0 || len(effects.cursorNames) > 0
 	return effects
 }
 

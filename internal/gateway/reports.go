@@ -66,7 +66,7 @@ func (s *session) subscribeToReports() {
 	s.reports.collector.TraceKey = key
 	s.reports.keyArguments = "\x00\x00\x00\x01" + pgwire.EncodeUint32(uint32(len(key))) + key + "\x00\x00"
 	s.reports.collector.IsStricter = isStricterValue
-	s.reports.collector.InspectCommand = func(text []byte) uint32 { return uint32(findCodeEffects(text)) }
+	s.reports.collector.InspectCommand = func(text []byte) uint64 { return uint64(findCodeEffects(text)) }
 	s.reports.subscription = s.server.config.StoreLog.Subscribe(s.backend.processID, s.reports.collector.Consume)
 }
 
@@ -116,7 +116,7 @@ func (s *session) queueTrace(found statementEffects) {
 }
 
 // refusableEffects are those of the definitions whose query trees can cause a refusal.
-const refusableEffects = readsUnreplicatedData | setsUnknownSetting | handlerEffects&^(catchesErrors|runsAsSuperuser)
+const refusableEffects = readsUnreplicatedData | setsUnknownSetting | hasSettingClause | handlerEffects&^(catchesErrors|runsAsSuperuser)
 
 // notePlannedEffects records that the backend may cache a plan with the effects found. A cached plan has no tree in a later trace.
 func (s *session) notePlannedEffects(found statementEffects) {
@@ -240,6 +240,11 @@ func (s *session) refuse(code, message string, isTransient bool) {
 		refusal.Hint = "Retry the transaction."
 	case refreshGuardCode:
 		refusal.Code = pgerrcode.ObjectNotInPrerequisiteState
+	case deferralGuardCode:
+		refusal = errDeferredChanges
+		if current := s.block.Load(); isTransient && current.getLease() != nil && current.lease.GetDeferredNames() != nil {
+			current.interrupt(errDeferredChanges, conflictSchemaChange)
+		}
 	}
 	if s.checkInterruption() && isTransient {
 		s.noteGuardConflict(code)

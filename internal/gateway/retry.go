@@ -204,7 +204,7 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 // if they imply lasting effects, or if the attempt is too large for a trace or does not end with the verification of checkEffects.
 func (s *session) addGainedEffects(query *statement.Statement, found statementEffects) bool {
 	a, current := &s.attempt, s.block.Load()
-	if found&(preparesStatement|movesCursor) != 0 || len(a.output) > maxQueuedBytes ||
+	if found&(preparesStatement|movesCursor|hasExternalEffects) != 0 || len(a.output) > maxQueuedBytes ||
 		!slices.ContainsFunc(a.requests, func(sent request) bool { return sent.precedesRequirementCheck }) {
 		return false
 	}

@@ -20,6 +20,8 @@ const (
 	guardConstraint = "slipstream_guard"
 	// refreshGuardCode is the SQLSTATE of a guard for conflictRefresh. The client gets that of any other copy.
 	refreshGuardCode = pgerrcode.ObjectInUse
+	// deferralGuardCode is the SQLSTATE of slipstream.check_deferral. The client gets errDeferredChanges.
+	deferralGuardCode = pgerrcode.LockNotAvailable
 	// copyPollInterval is the time between two attempts to read a table that is being copied.
 	copyPollInterval = 20 * time.Millisecond
 )
@@ -142,6 +144,9 @@ func (b *block) addChangedName(name string) {
 func (s *session) noteTracedObjects(objectOIDs map[uint32]bool) {
 	for oid, isDefinition := range objectOIDs {
 		s.notePlannedEffects(s.definitionIndex.byOwner[oid])
+		if s.definitionIndex.byOwner[oid]&hasExternalEffects != 0 {
+			s.attempt.endRepeatability()
+		}
 		if s.noteTracedObject(oid); isDefinition {
 			s.noteTracedDefinition(oid)
 		}

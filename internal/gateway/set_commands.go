@@ -19,6 +19,10 @@ var errSetCommand = &pgwire.Error{Code: pgerrcode.FeatureNotSupported,
 var errUnknownSetting = &pgwire.Error{Code: pgerrcode.UndefinedObject,
 	Message: "a function or DO block has SET or RESET of an unrecognized slipstream parameter", Hint: errSetCommand.Hint}
 
+// errSettingClause covers a call in a parallel worker, whose parameters the check cannot see.
+var errSettingClause = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+	Message: "the query can call an extension's function that has a SET clause of a slipstream parameter", Hint: errSetCommand.Hint}
+
 // setCommandCheck is the state of that check.
 type setCommandCheck struct {
 	// isDue is set from a query that may change settings to the next check.

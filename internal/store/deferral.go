@@ -63,12 +63,19 @@ func (s *session) getSchemaOptions() schema.Options {
 }
 
 // SaveDeferred implements apply.DeferralStore.
-func (s *Store) SaveDeferred(ctx context.Context, writer apply.Session, commits []change.DeferredCommit) error {
+func (s *Store) SaveDeferred(ctx context.Context, writer apply.Session, commits []change.DeferredCommit, addedTables []change.TableID) error {
 	positions, blocks := make([]int64, len(commits)), make([][]byte, len(commits))
 	for index, saved := range commits {
 		positions[index], blocks[index] = int64(saved.Position), appendBlock(nil, saved.Changes)
 	}
-	_, err := writer.(*session).conn.Exec(ctx, "INSERT INTO slipstream.deferred_change SELECT * FROM unnest($1::bigint[], $2::bytea[])", positions, blocks)
+	_, err := writer.(*session).conn.Exec(ctx, `WITH saved AS (INSERT INTO slipstream.deferred_change SELECT * FROM unnest($1::bigint[], $2::bytea[]))
+		SELECT slipstream.guard_deferred_tables($3) WHERE cardinality($3::oid[]) > 0`, positions, blocks, addedTables)
+	return err
+}
+
+// ReleaseDeferredTables implements apply.DeferralStore.
+func (s *Store) ReleaseDeferredTables(ctx context.Context, writer apply.Session) error {
+	_, err := writer.(*session).conn.Exec(ctx, "UPDATE slipstream.deferred_table SET is_applied = true WHERE NOT is_applied")
 	return err
 }
 

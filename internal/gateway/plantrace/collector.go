@@ -46,7 +46,7 @@ type Findings struct {
 	// CommandWords holds the words of the traced utility statements, and the built-in parameters in set_config.
 	CommandWords map[statement.TokenHash]bool
 	// CommandEffects is the union of the results of Collector.InspectCommand for them.
-	CommandEffects uint32
+	CommandEffects uint64
 }
 
 func (f *Findings) addCommandWords(text string) {
@@ -75,7 +75,7 @@ type Collector struct {
 	// IsStricter reports whether an earlier value of the setting name takes precedence over a later one.
 	IsStricter func(name, earlier, later string) bool
 	// InspectCommand returns a bit set for a text that quotes a utility statement.
-	InspectCommand func(text []byte) uint32
+	InspectCommand func(text []byte) uint64
 
 	markCount uint64
 	// options is nil outside a trace, and scanner outside a traced record.

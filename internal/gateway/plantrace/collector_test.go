@@ -13,7 +13,7 @@ func FuzzCollectorIgnoresFragmentBoundaries(f *testing.F) {
 	f.Add("assignment f slipstream.min_lsn=0/1", []byte{}, uint(0))
 	f.Fuzz(func(t *testing.T, report string, tree []byte, splitIndex uint) {
 		collect := func(pieces ...[]byte) []*Findings {
-			collector := Collector{IsStricter: func(_, _, _ string) bool { return false }, InspectCommand: func([]byte) uint32 { return 0 }}
+			collector := Collector{IsStricter: func(_, _, _ string) bool { return false }, InspectCommand: func([]byte) uint64 { return 0 }}
 			collector.TraceKey = "key"
 			collector.Consume(serverlog.Fragment{Kind: serverlog.KindReport, Text: []byte(report)})
 			collector.Consume(serverlog.Fragment{Kind: serverlog.KindQueryTree})

@@ -57,7 +57,7 @@ type traceOptions struct {
 // The record ends with its context, which quotes the running commands.
 type scanner struct {
 	*traceOptions
-	inspectCommand func(context []byte) uint32
+	inspectCommand func(context []byte) uint64
 	// context holds the latest text after the tree, if isUtility or hasIDParameter is set. The latter stands for the types xid and cid.
 	context                               []byte
 	isAfterTree, isCursor, hasIDParameter bool

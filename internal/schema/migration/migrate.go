@@ -31,7 +31,7 @@ const (
 // storeFunctionScripts hold CREATE OR REPLACE FUNCTION statements. They run after the migrations, whenever their text has changed.
 var storeFunctionScripts = []string{
 	"store_functions",
-	"store_change_guard", "store_additions", "store_encoding",
+	"store_change_guard", "store_deferral_guard", "store_additions", "store_encoding",
 	"constants", "xml_constants", "tsquery_constants",
 	"deparse",
 	"bindings", "expression_trees", "libraries", "store_libraries",

@@ -33,6 +33,7 @@ BEGIN
     IF session_user = 'slipstream_store' THEN
         RETURN true;
     END IF;
+    PERFORM slipstream.check_deferral(table_oid);
     SELECT * INTO t FROM slipstream.table_state WHERE store_oid = table_oid;
     IF minimum_generation IS NULL THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
