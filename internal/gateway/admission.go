@@ -31,6 +31,8 @@ type loginPolicy struct {
 	RefusesConnections bool
 	// DefaultIsolation is the role's default_transaction_isolation on the primary, or empty for the built-in one.
 	DefaultIsolation string
+	// MajorVersion is the primary's, or zero if it is unknown.
+	MajorVersion int
 	// IsSuperuser is set if the role is one on the primary.
 	IsSuperuser bool
 	// MockSaltKey derives the SCRAM salts of unknown roles. It is empty until a relay has been upgraded.

@@ -30,6 +30,10 @@ func (s *session) noteParameterStatus(body []byte) {
 		var majorVersion int
 		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
 		s.checksSnapshot, s.hasTransactionTimeout = majorVersion < firstVersionWithoutReset, majorVersion >= 17
+		// A client chooses its catalog queries by this value, and the router sends those to the primary.
+		if primaryVersion := s.login.policy.MajorVersion; s.router.hello.HasPrimary && primaryVersion != 0 && primaryVersion != majorVersion {
+			value = fmt.Sprintf("%d.0", primaryVersion)
+		}
 		s.reports.hasUntracedPrepare = majorVersion < 15
 	}
 	if index := slices.IndexFunc(s.parameters, func(known reportedParameter) bool { return known.name == name }); index >= 0 {

@@ -128,6 +128,10 @@ func (s *session) relayResponse(index int) int {
 		if isForwarded && responseType == 'T' && isStoredNameDescription(body) {
 			s.clientOutput, isForwarded = appendPublicNameDescription(s.clientOutput, body), false
 		}
+		if isForwarded && responseType == 'T' && s.needsPrimaryOrigins() {
+			s.relayDescription(size)
+			size, isForwarded = 0, false
+		}
 		if isForwarded && s.isCompletionBeforeCheck(index, responseType) {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
 		}

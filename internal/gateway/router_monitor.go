@@ -26,6 +26,7 @@ type routerState struct {
 	token     *textfile.Reloader[string]
 	routines  routineCache
 	allowlist allowlistCache
+	origins   originCache
 
 	mutex sync.Mutex
 	// adminURLs has an element for each open monitor, and waiters the routed sessions that wait for a snapshot, by process ID.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,7 +49,7 @@ var ordinaryReads = []string{
 	"SELECT ts_rank(to_tsvector('english'::regconfig, name), plainto_tsquery('english'::regconfig, 'ada')) FROM customer",
 	"SELECT * FROM revenue", "SELECT * FROM cached_revenue", "SELECT get_total(id), c.get_label, get_tenant(), parse_number('1') FROM customer c",
 	"SELECT set_config('app.tenant', 'north', true), current_setting('search_path'), current_user, has_table_privilege('customer', 'SELECT')",
-	"SHOW TIME ZONE", "SHOW search_path", "COPY purchase_low TO STDOUT",
+	"SELECT pg_advisory_unlock_all()", "SHOW TIME ZONE", "SHOW search_path", "COPY purchase_low TO STDOUT",
 }
 
 // expectReadsOnReplicas runs each of reads in both protocols, and counts the transactions of the primary.
@@ -125,6 +126,7 @@ func TestReplicaAllowlist(t *testing.T) {
 		namedTest{"statements of the primary", testStatementsOutsideTheAllowlist},
 		namedTest{"changed definitions", testAllowlistFollowsDefinitions},
 		namedTest{"row locations", testRowLocations},
+		namedTest{"origins of columns", testColumnOrigins},
 		namedTest{"local errors", testLocalErrorsAreRepeated},
 		namedTest{"large parameters", testLargeBindMovesToPrimary},
 	)
@@ -134,8 +136,8 @@ func testStatementsOutsideTheAllowlist(t *testing.T, f *fleet) {
 	c := f.connect(t)
 	for index, rest := range []string{
 		", hide_write()", ", add_if(false)", ", c.add_for FROM counter c", ", use_default()", `, "Größe"()`, ", add_customer()",
-		" FROM conditional", ", count(*) FROM locking", ", count(*) FROM guarded",
-		", current_date @@@ current_date", ", add_each(1)", `, U&"add\005fif"(false)`,
+		" FROM conditional", ", count(*) FROM locking", ", count(*) FROM guarded", ", 1::checked", ", ROW(1)::wrapper",
+		", current_date @@@ current_date", ", max(mood_of_day::int) FROM diary", ", add_each(1)", `, U&"add\005fif"(false)`,
 		", ctid FROM counter", ", tableoid FROM counter", ", count(location) FROM located", " FROM described", " FROM configured",
 		", count_locks()", ", read_setting('wal_level')", ", current_setting('max_connections')", ", current_setting('wal_' || 'level')",
 		", pg_is_in_recovery()", ", version()", ", pg_backend_pid()", ", pg_postmaster_start_time()", ", 'add_if'::regproc", ", 'public'::regnamespace",
@@ -173,6 +175,23 @@ func testRowLocations(t *testing.T, f *fleet) {
 	c.expect("DELETE FROM item WHERE ctid = '"+location+"' RETURNING id", "-3 I")
 	c.expect("BEGIN READ ONLY", "T")
 	c.expect("SELECT ctid FROM item", "!55000 E")
+}
+
+func testColumnOrigins(t *testing.T, f *fleet) {
+	c, primary := f.connect(t), f.ConnectPrimary(t).PgConn()
+	compareOrigins := func() {
+		for _, sql := range []string{"SELECT 1, * FROM customer c JOIN purchase p ON p.id = c.id", "TABLE revenue", "TABLE cached_revenue", "TABLE purchase_low"} {
+			expected := primary.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().FieldDescriptions
+			actual := c.conn.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().FieldDescriptions
+			if len(expected) == 0 || !slices.Equal(actual, expected) {
+				t.Errorf("%s: got the columns %v, expected %v", sql, actual, expected)
+			}
+		}
+	}
+	compareOrigins()
+	f.ExecPrimary(t, "ALTER TABLE customer ADD removed int, ADD added int; ALTER TABLE customer DROP removed")
+	f.WaitUntilCaughtUp(t)
+	compareOrigins()
 }
 
 func testLocalErrorsAreRepeated(t *testing.T, f *fleet) {

@@ -12,6 +12,7 @@ import (
 
 // portableFunctions are the built-in functions that are not IMMUTABLE, but depend only on their arguments, replicated data,
 // the session's settings and role, the time or chance. The functions of built-in operators and casts are portable too.
+// Pools call pg_advisory_unlock_all at each release, and a session that holds such a lock is pinned to the primary anyway.
 // statement.ListReferences checks the arguments of current_setting and of the functions for privileges.
 var portableFunctions = strings.Fields(`
 	now transaction_timestamp statement_timestamp clock_timestamp timeofday age date_add date_subtract date_part date_trunc extract
@@ -29,7 +30,7 @@ var portableFunctions = strings.Fields(`
 	current_setting set_config current_database current_schema current_schemas current_user session_user system_user getpgusername
 	getdatabaseencoding pg_client_encoding inet_client_addr inet_client_port
 	pg_has_role has_any_column_privilege has_column_privilege has_database_privilege has_function_privilege has_schema_privilege
-	has_sequence_privilege has_table_privilege has_type_privilege row_security_active`)
+	has_sequence_privilege has_table_privilege has_type_privilege row_security_active pg_advisory_unlock_all`)
 
 // stableWriters assign a transaction ID, although they are declared STABLE.
 var stableWriters = []string{"pg_current_xact_id", "txid_current"}

@@ -11,9 +11,11 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
+// isUserFunctionSQL includes the store's wrappers of casts and domain constraints. Its other functions raise their own refusals.
+const isUserFunctionSQL = "p.oid >= 16384 AND (pronamespace <> 'slipstream'::regnamespace OR proname ~ '^(cast|check)_[0-9]')"
+
 // definitionsSQL selects everything that is not built in and runs code for a query. It omits the code of the versions in $1.
 // An owner is the relation, function or type that has the definition. Texts are bytes, in the database's encoding.
-// The functions of schema slipstream raise their own refusals.
 const definitionsSQL = `
 	SELECT version, owner, convert_to(name, getdatabaseencoding()), kind, is_volatile,
 		CASE WHEN known IS NULL THEN convert_to(concat(tree, further_tree), getdatabaseencoding()) END,
@@ -33,7 +35,7 @@ const definitionsSQL = `
 			provolatile = 'v', prosqlbody, proargdefaults,
 			concat(CASE WHEN lanname IN ('sql', 'plpgsql') THEN prosrc END, CASE WHEN proconfig::text ~ 'information_schema' THEN E'\n; information_schema' END),
 			prorettype || coalesce(proallargtypes, proargtypes::oid[])
-		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
+		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE ` + isUserFunctionSQL + `
 	) definition(oid, xmin, owner, name, kind, is_volatile, tree, further_tree, source, type_oids)
 	CROSS JOIN LATERAL (SELECT oid::int8 << 32 | xmin::text::int8) v(version)
 	LEFT JOIN unnest($1::int8[]) known ON known = version`
@@ -49,7 +51,7 @@ const routesSQL = `
 		CASE WHEN proname IN (TABLE overloaded) THEN coalesce((
 			SELECT max(t.oid) FROM pg_type t, pg_depend d
 			WHERE t.oid = ANY (proargtypes::oid[]) AND typtype = 'c' AND d.classid = t.tableoid AND d.objid = t.oid AND deptype = 'e'), 0) ELSE 0 END
-	FROM pg_proc p WHERE p.oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace
+	FROM pg_proc p WHERE ` + isUserFunctionSQL + `
 	UNION ALL
 	SELECT oprcode::oid, 'operator', convert_to(oprname, getdatabaseencoding()), CASE WHEN greatest(oprleft, oprright) >= 16384 THEN greatest(oprleft, oprright) ELSE 0 END
 	FROM pg_operator WHERE oid >= 16384

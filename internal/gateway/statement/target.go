@@ -43,7 +43,7 @@ var (
 	// primaryFunctions save the round trip to a replica that would refuse them.
 	primaryFunctions = makeSet(`nextval setval currval lastval pg_notify setseed txid_current pg_current_xact_id pg_current_wal_lsn
 		pg_current_wal_insert_lsn pg_advisory_lock pg_advisory_lock_shared pg_try_advisory_lock pg_advisory_xact_lock pg_advisory_unlock
-		pg_advisory_unlock_all pg_cancel_backend pg_terminate_backend pg_reload_conf`)
+		pg_cancel_backend pg_terminate_backend pg_reload_conf`)
 	// catalogNames return OIDs or definitions without a relation whose name starts with pg_.
 	catalogNames = makeSet("information_schema regclass to_regclass regtype to_regtype pg_get_serial_sequence")
 	// constantWords are all the words of a SELECT that reads no data.

@@ -21,6 +21,7 @@ BEGIN
             'connectionLimit', nullif(d.definition -> 'connectionLimit', '-1'), 'isSuperuser', (SELECT definition -> 'superuser' FROM login_role),
             'refusesConnections', d.definition -> 'refusesConnections', 'mockSaltKey', d.definition -> 'mockSaltKey',
             'hasLoginTriggers', to_regproc('slipstream.fire_login_triggers') IS NOT NULL, 'warnings', ARRAY(SELECT slipstream.list_collation_mismatches()),
+            'majorVersion', d.definition -> 'majorVersion',
             'defaultIsolation', coalesce(
                 (SELECT split_part(setting, '=', 2) FROM login_role r, jsonb_array_elements_text(r.definition -> 'settings') WITH ORDINALITY s(setting, n)
                  WHERE starts_with(lower(setting), 'default_transaction_isolation=') ORDER BY n DESC LIMIT 1),
