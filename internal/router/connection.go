@@ -39,6 +39,7 @@ type connection struct {
 	reader       pgwire.MessageReader
 	key          pgwire.CancelKey
 	state        sessionState
+	statements   statementCopies
 	parameters   parameterSet
 	// owner is the session whose requests alone have changed the connection since it got that session's state, or nil.
 	owner *session
@@ -46,8 +47,6 @@ type connection struct {
 	privateState *sessionState
 	// hasChangedFormats is set if a report since the last restoreState has satisfied haveOtherFormats.
 	hasChangedFormats bool
-	// hasUnnamedStatement is set if the gateway has the owner's unnamed statement.
-	hasUnnamedStatement bool
 	// outageStaleness is the value of the latest routerlink.TypeOutage.
 	outageStaleness time.Duration
 	// waitingAt is when the monitor last saw the gateway wait for a snapshot, in nanoseconds since processStart.

@@ -38,6 +38,9 @@ type exchange struct {
 	hasAttach, isAttaching bool
 	silentSince            time.Time
 
+	// unsent is the rest of the request, which follows when the connection has a statement that it uses.
+	unsent []byte
+
 	report    routerlink.Report
 	point     routerlink.Point
 	lastError *replicaError
@@ -54,11 +57,15 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 	}
 	if span.output = span.output[:0]; hasAttach {
 		span.output = s.appendAttach(span.output, span.attach)
+		delete(s.connection.statements, "")
 	} else if index > 0 {
 		span.output = s.appendConditions(span.output)
 	}
-	span.output = span.unnamed.appendRequest(span.output, span.getRequest(index), span.isSkipping)
-	if err := e.write(span.output); err != nil {
+	e.unsent = span.getRequest(index)
+	if err := e.restoreBeforeGroup(e.unsent); err != nil {
+		return err
+	}
+	if err := e.sendSegment(); err != nil {
 		return err
 	}
 	s.releaseMessageMemory()
@@ -68,16 +75,36 @@ func (s *session) exchangeRequest(index int, hasAttach bool) error {
 		case err != nil:
 			return err
 		case message[0] == 'Z':
-			return e.finishGroup(message, index == len(span.requests)-1)
+			return e.finishGroup(message[len(message)-1], index == len(span.requests)-1)
 		case message[0] == routerlink.TypeReport && e.report.IsFlush:
 			span.isSkipping = span.isSkipping || e.lastError != nil
-			return e.finishFlush(index == len(span.requests)-1, span.requests[index].end)
+			if len(e.unsent) == 0 {
+				return e.finishFlush(index == len(span.requests)-1, span.requests[index].end)
+			}
+			if err := e.sendSegment(); err != nil {
+				return err
+			}
 		case message[0] != routerlink.TypeReport:
 			if err := e.relayResponse(message); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// sendSegment sends the span's output, and as much of the unsent messages as the connection's statements allow.
+func (e *exchange) sendSegment() error {
+	if err := e.prepareSegment(); err != nil {
+		return err
+	}
+	return e.writeOutput()
+}
+
+func (e *exchange) writeOutput() error {
+	span := e.session.span
+	output := span.output
+	span.output = output[:0]
+	return e.write(output)
 }
 
 func (e *exchange) write(messages []byte) error {
@@ -256,13 +283,13 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 func (e *exchange) relayResponse(message []byte) error {
 	span := e.session.span
 	r, comparable := &span.responses, message
-	isAdded, mayBeNamed := span.unnamed.noteResponse(message[0])
-	if isAdded {
+	isHidden, hasNamedStatement := span.statements.noteResponse(message)
+	if isHidden {
 		return nil
 	}
 	switch isNew := !r.isVerifying(); message[0] {
 	case '1':
-		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && mayBeNamed
+		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && hasNamedStatement
 	case 'E':
 		r.delivery.HasError = true
 	case '3':
@@ -272,15 +299,14 @@ func (e *exchange) relayResponse(message []byte) error {
 			noteCommandTag(&r.delivery, message[pgwire.HeaderSize:])
 		}
 	case 'T':
-		span.output = appendComparableDescription(span.output[:0], message)
-		comparable = span.output
+		comparable = appendComparableDescription(span.output[len(span.output):], message)
 		fallthrough
 	case 't':
 		if err := e.checkDescription(message); err != nil {
 			return err
 		}
 	}
-	for reader := &e.connection.reader; ; comparable = message {
+	for ; ; comparable = message {
 		if !r.add(message, comparable) {
 			return &fault{kind: routing.FaultMismatch, cause: errMismatch}
 		}
@@ -292,14 +318,25 @@ func (e *exchange) relayResponse(message []byte) error {
 		if e.pendingSize == 0 {
 			return nil
 		}
-		for len(reader.Unread()) == 0 {
-			if err := e.fillBuffer(replicaBufferSize); err != nil {
-				return err
-			}
+		var err error
+		if message, err = e.readPiece(); err != nil {
+			return err
 		}
-		message = reader.Unread()[:min(e.pendingSize, len(reader.Unread()))]
-		reader.Start, e.pendingSize = reader.Start+len(message), e.pendingSize-len(message)
 	}
+}
+
+// readPiece returns more of a message of which readMessage has returned a prefix.
+func (e *exchange) readPiece() ([]byte, error) {
+	reader := &e.connection.reader
+	for len(reader.Unread()) == 0 {
+		if err := e.fillBuffer(replicaBufferSize); err != nil {
+			return nil, err
+		}
+	}
+	piece := reader.Unread()[:min(e.pendingSize, len(reader.Unread()))]
+	reader.Start += len(piece)
+	e.pendingSize -= len(piece)
+	return piece, nil
 }
 
 // noteCommandTag records the commands whose effect the client will count on, even if the rest of the group fails.
@@ -335,6 +372,7 @@ func (e *exchange) takeResponses(now time.Time) []byte {
 	}
 	s.span.hasCommit = false
 	s.routing.NoteDelivery(r.delivery, now)
+	s.span.statements.noteDelivery()
 	held := r.held
 	r.held, r.delivery = held[:0], routing.Delivery{}
 	r.delivered, r.isInMessage = checksum{r.receivedSize, r.hasher.Sum64()}, e.pendingSize > 0
@@ -360,6 +398,10 @@ func (e *exchange) deliverResponses(now time.Time) error {
 func (e *exchange) checkResponses(isIdle bool) error {
 	if e.session.span.responses.isVerifying() {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
+	}
+	if e.lacksExecutedStatement() && e.session.decide(routing.FaultStatement, routing.Attempt{}) == routing.ActionReplay {
+		e.session.span.statements.needsAll = true
+		return &fault{kind: routing.FaultStatement, cause: e.lastError, action: routing.ActionReplay, isConnectionIdle: isIdle && !e.report.IsPinned}
 	}
 	if e.report.Failure == routerlink.FailureNone && !e.report.NeedsPrimary {
 		if err := e.repeatLocalError(isIdle); err != nil {
@@ -406,11 +448,12 @@ func (e *exchange) finishFlush(isLatest bool, end requestEnd) error {
 }
 
 // finishGroup handles ReadyForQuery. It returns the connection before it writes to the client, who may be slow.
-func (e *exchange) finishGroup(message []byte, isLatest bool) error {
-	s, c, status := e.session, e.connection, message[len(message)-1]
-	span, r := s.span, &s.span.responses
-	span.isSkipping = false
-	span.unnamed.finishGroup()
+func (e *exchange) finishGroup(status byte, isLatest bool) error {
+	s, c, message := e.session, e.connection, []byte{'Z', 0, 0, 0, 5, status}
+	r := &s.span.responses
+	if err := e.finishStatementGroup(status); err != nil {
+		return err
+	}
 	if e.notePoint(); !isLatest {
 		// The client has received exactly the responses up to here.
 		if !r.isVerifying() || !r.add(message, message) || len(r.held) > 0 || status == 'I' {
@@ -425,7 +468,9 @@ func (e *exchange) finishGroup(message []byte, isLatest bool) error {
 	output := e.takeGroup(message, now)
 	if status == 'I' {
 		c.replica.transactionCount.Add(1)
-		if c.hasUnnamedStatement = span.unnamed.isOnConnection; s.routing.IsPinned() {
+		s.commitState()
+		c.state.setStatementHash(s.statements.hash)
+		if s.routing.IsPinned() {
 			s.setParked(true, now)
 		} else {
 			s.releaseConnection(now)
@@ -442,11 +487,10 @@ func (e *exchange) takeGroup(message []byte, now time.Time) []byte {
 	span, r := s.span, &s.span.responses
 	r.held, s.parameters = c.parameters.appendChanges(r.held, s.parameters), c.parameters
 	r.add(message, message)
-	if e.report.HasSettings || len(e.report.Statements) > 0 {
+	if e.report.HasSettings {
 		span.reports = append(span.reports, e.report)
 	}
 	span.groupIndex, span.hasTruncatedGroup = len(span.requests), false
-	span.unnamed.delivered, span.unnamed.hasDelivered = span.unnamed.current, true
 	s.routing.NoteReport(&e.report, now)
 	output := e.takeResponses(now)
 	s.routing.FinishGroup(message[len(message)-1])

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"slices"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
@@ -8,30 +10,27 @@ import (
 // noteEffects precedes the write of a client's messages to the primary.
 func (s *session) noteEffects(messages []byte) {
 	backend, dialect := s.connection.backend, s.getDialect()
-	if unnamed := &s.span.unnamed; !unnamed.isOnConnection && len(unnamed.current) > 0 {
-		backend.noteStatement("", getSourceText(string(unnamed.current)), dialect)
-	}
+	var parsedNames []string
 	for message := range pgwire.SplitMessages(messages) {
 		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
 		case 'P':
 			name := string(fields.ReadName())
-			if backend.noteStatement(name, string(fields.ReadCString()), dialect); name != "" {
-				backend.noteParsedName(name)
-			}
+			backend.noteStatement(name, string(fields.ReadCString()), dialect)
+			parsedNames = append(parsedNames, name)
 		case 'Q':
 			backend.noteStatement("", string(fields.ReadCString()), dialect)
 		case 'B':
 			fields.ReadName()
-			unbound := backend.unboundAssignments[string(fields.ReadName())]
+			name := string(fields.ReadName())
+			if bound := s.findStatement(name); bound != nil && !s.connection.statements.isRunnable(name, bound) && !slices.Contains(parsedNames, name) {
+				backend.noteStatement(name, bound.text, dialect)
+			}
+			unbound := backend.unboundAssignments[name]
 			for _, assignment := range statement.BindAssignments(unbound, fields.Rest) {
 				backend.effects.AddAssignment(assignment)
 			}
 		}
 	}
-	for _, name := range backend.effects.PreparedNames {
-		backend.noteParsedName(name[:min(len(name), pgwire.MaxNameSize)])
-	}
-	backend.effects.PreparedNames = nil
 	if !s.primary.keepsConnection && (backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]) {
 		s.primary.keepsConnection = true
 		s.server.primary.hasSequenceReaders.Store(true)

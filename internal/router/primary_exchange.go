@@ -28,8 +28,7 @@ func (s *session) runOnPrimary(index int) error {
 		}
 		index, span.isSkipping = 0, false
 		span.responses.restart()
-		span.unnamed.restart(s.unnamedStatement)
-		span.unnamed.isOnConnection = s.connection.hasUnnamedStatement
+		s.restartStatements()
 		if s.routing.GetPrimaryCause() == routing.CauseFallback {
 			s.server.primary.fallbackCount.Add(1)
 		}
@@ -53,16 +52,25 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
 	}
 	s.noteEffects(request)
-	s.removeReplicaStatements(request)
-	span.output = span.unnamed.appendRequest(span.output[:0], request, span.isSkipping)
-	// A backend ignores a Sync during COPY FROM, unless that fails early. The router has to know which answers follow.
-	withholdsSync := isExtended && end == endReady && c.backend.effects.HasCopy && span.unnamed.hasPendingMessages()
-	if withholdsSync {
-		span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
-	}
 	s.routing.NoteSentToPrimary()
 	c.backend.needsPosition, s.primary.needsAttach = c.backend.needsPosition || !span.readsNoData, true
-	if err := e.write(span.output); err != nil {
+	span.output, e.unsent = span.output[:0], request
+	withholdsSync := false
+	sendSegment := func() error {
+		if err := e.prepareSegment(); err != nil {
+			return err
+		}
+		// A backend ignores a Sync during COPY FROM, unless that fails early. The router has to know which answers follow.
+		withholdsSync = len(e.unsent) == 0 && isExtended && end == endReady && c.backend.effects.HasCopy && span.statements.hasPendingMessages()
+		if withholdsSync {
+			span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
+		}
+		return e.writeOutput()
+	}
+	if err := e.restoreBeforeGroup(request); err != nil {
+		return err
+	}
+	if err := sendSegment(); err != nil {
 		return err
 	}
 	s.releaseMessageMemory()
@@ -73,7 +81,13 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		}
 	}()
 	for {
-		if end != endReady && (span.isSkipping || !span.unnamed.hasPendingMessages()) {
+		if len(e.unsent) > 0 && !span.statements.hasPendingMessages() {
+			if err := sendSegment(); err != nil {
+				return err
+			}
+			continue
+		}
+		if end != endReady && !span.statements.hasPendingMessages() {
 			if !withholdsSync {
 				break
 			}
@@ -87,7 +101,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		switch message[0] {
 		case 'Z':
 			if !isLatest { // The transaction has begun on a replica.
-				return e.finishGroup(message, false)
+				return e.finishGroup(message[len(message)-1], false)
 			}
 			return errors.Join(stopCopy(), e.finishPrimaryGroup(message[len(message)-1]))
 		case 'E':
@@ -117,13 +131,6 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		return err
 	}
 	return e.deliverResponses(time.Now())
-}
-
-func (b *primaryBackend) noteParsedName(name string) {
-	if b.parsedNames == nil {
-		b.parsedNames = map[string]bool{}
-	}
-	b.parsedNames[name] = true
 }
 
 // startCopy forwards the client's data on another goroutine, because the backend can send notices or an error meanwhile.
@@ -183,8 +190,9 @@ func (s *session) relayCopyData(c *connection, isExtended bool) error {
 // unless the role's other sessions have to know that position first.
 func (e *exchange) finishPrimaryGroup(status byte) error {
 	s, c, p := e.session, e.connection, e.session.primary
-	s.span.isSkipping = false
-	s.span.unnamed.finishGroup()
+	if err := e.finishStatementGroup(status); err != nil {
+		return err
+	}
 	var positionErr error
 	mayHaveWritten := status == 'I' && !s.span.readsNoData
 	readPosition := func() {
@@ -196,7 +204,7 @@ func (e *exchange) finishPrimaryGroup(status byte) error {
 	}
 	readsFirst := mayHaveWritten && s.server.config.WriteScope != ScopeSession
 	if status == 'I' {
-		p.held, c.hasUnnamedStatement = s.setConnection(nil), s.span.unnamed.isOnConnection
+		p.held = s.setConnection(nil)
 		c.replica.transactionCount.Add(1)
 		if s.span.hasCommit = !readsFirst && (mayHaveWritten || s.span.hasCommit); readsFirst {
 			readPosition()

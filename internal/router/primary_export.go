@@ -108,8 +108,8 @@ func (s *session) readBackendState(c *connection) (pinCause, error) {
 	effects.HiddenState |= routines.findHiddenState(effects)
 	effects.ForgetIdentifiers()
 	clear(effects.AssignedValues)
-	if cause == pinTemporaryObject && len(c.backend.parsedNames) > 0 {
-		s.primary.keepsConnection = true // A new statement can use a temporary table, which the session may drop and create again.
+	if cause == pinTemporaryObject && s.statements.sqlCount > 0 {
+		s.primary.keepsConnection = true // A statement can use a temporary table, which the Query that executes it may first create again.
 	}
 	return cmp.Or(cause, getHiddenStateCause(effects.HiddenState)), s.exportStatements(c, exported.statementVersions)
 }

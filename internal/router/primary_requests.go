@@ -13,8 +13,7 @@ import (
 
 // hiddenResult is the responses up to one ReadyForQuery of a request that the client does not see.
 type hiddenResult struct {
-	rows      [][]string
-	signature routerlink.Signature
+	rows [][]string
 	// err is the backend's error, or nil.
 	err *replicaError
 }
@@ -38,7 +37,11 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 		case 'S':
 			c.noteParameter(message)
 		case 'A':
-			_ = s.relayAsynchronousMessage(message) // A failed write shows as a failed read.
+			if s.span != nil && s.span.responses.hasUndeliveredPart() {
+				s.span.holdNotification(message)
+			} else {
+				_ = s.relayAsynchronousMessage(message) // A failed write shows as a failed read.
+			}
 		case 'V':
 			result.rows = append(result.rows, []string{string(fields.ReadValue())})
 		case 'D':
@@ -47,8 +50,6 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 				row[column] = string(fields.ReadValue())
 			}
 			result.rows = append(result.rows, row)
-		default:
-			result.signature.AddResponse(message[0], fields.Rest)
 		}
 	}
 	return results, nil
@@ -74,7 +75,7 @@ func (s *session) runOneOnBackend(c *connection, message []byte) ([][]string, er
 }
 
 func (s *session) queryPrimary(c *connection, sql string) ([][]string, error) {
-	c.hasUnnamedStatement = false
+	delete(c.statements, "")
 	return s.runOneOnBackend(c, pgwire.AppendMessage(nil, 'Q', sql, pgwire.Terminator))
 }
 

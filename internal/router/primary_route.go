@@ -3,7 +3,6 @@ package router
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"time"
 
 	"slipstream/internal/gateway/statement"
@@ -30,7 +29,6 @@ func (s *session) routeRequest() error {
 		}
 		if found.BeginsTransaction && found.Target != statement.TargetPrimary { // It could not move at its first such type.
 			s.routing.NoteUserTypes()
-			s.shareStatements()
 		}
 		fleet, now := s.server.fleet.view.Load().states, time.Now()
 		if found.Target == statement.TargetCatalog && s.getOutageStaleness() > 0 { // The primary's position would bind the later reads.
@@ -54,16 +52,6 @@ func (s *session) routeRequest() error {
 	return nil
 }
 
-// shareStatements precedes a transaction on a replica, which cannot move if it names a statement that only the primary has.
-func (s *session) shareStatements() {
-	if p := s.primary; !p.sharesStatements {
-		p.sharesStatements, p.needsAttach = true, true
-		for name, definition := range p.statements.statements {
-			s.state.setStatement(name, definition.Value())
-		}
-	}
-}
-
 // canPrepareOnReplica reports whether the span only prepares a new statement, and would have to wait for a connection to the primary.
 // A client that prepares synchronously, such as pgbench, meanwhile does not finish the transactions that hold those.
 func (s *session) canPrepareOnReplica() bool {
@@ -72,8 +60,7 @@ func (s *session) canPrepareOnReplica() bool {
 		messages[len(messages)-pgwire.HeaderSize] != 'S' {
 		return false
 	}
-	fields := pgwire.FieldReader{Rest: messages[pgwire.HeaderSize:]}
-	return !p.statements.hasStatement(string(fields.ReadName())) && s.state.settings != p.refusedSettings &&
+	return s.state.settings != p.refusedSettings &&
 		!s.server.primary.route.connections.hasCapacity()
 }
 
@@ -85,14 +72,8 @@ func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 	}
 	addStatement := func(name string, isExecuted bool) {
 		found.NeedsSnapshot = found.NeedsSnapshot || s.routing.IsBoundToPrimary() // Only the primary may know the statement.
-		definition, isPrimaryOnly := p.statements.statements[name]
-		if isPrimaryOnly {
-			found.Target = statement.TargetPrimary
-		} else if definition = s.state.statements[name]; !s.state.hasStatement(name) {
-			return
-		}
-		if isExecuted {
-			found.Add(getSourceText(definition.Value().Source), dialect)
+		if prepared := s.findStatement(name); prepared != nil && isExecuted {
+			found.Add(prepared.text, dialect)
 		}
 	}
 	hasUnnamedParse := false
@@ -116,13 +97,13 @@ func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 			}
 			if name := fields.ReadName(); len(name) > 0 {
 				addStatement(string(name), message[0] != 'C')
-			} else if unnamed := s.span.unnamed.current; !hasUnnamedParse && len(unnamed) > 0 && message[0] != 'C' {
-				found.Add(getSourceText(string(unnamed)), dialect)
+			} else if unnamed := s.findStatement(""); !hasUnnamedParse && unnamed != nil && message[0] != 'C' {
+				found.Add(unnamed.text, dialect)
 			}
 		}
 	}
 	for _, name := range found.StatementNames {
-		addStatement(name[:min(len(name), pgwire.MaxNameSize)], true)
+		addStatement(truncateName(name), true)
 	}
 	if found.ResetsSession && (p.held != nil || p.last != nil) || s.state.settings == p.refusedSettings {
 		found.Target = statement.TargetPrimary
@@ -139,11 +120,13 @@ func getSourceText(source string) string {
 	return string(fields.ReadCString())
 }
 
-func (s *session) getDialect() statement.Dialect {
-	if s.dialectParameters != s.parameters {
-		s.dialectParameters = s.parameters
-		s.dialect = statement.Dialect{BackslashEscapes: s.parameters.get("standard_conforming_strings") == "off",
-			Encoding: statement.ParseEncoding(s.parameters.get("client_encoding"))}
+func (s *session) getDialect() statement.Dialect { return s.getDialectOf(s.parameters) }
+
+func (s *session) getDialectOf(parameters parameterSet) statement.Dialect {
+	if s.dialectParameters != parameters {
+		s.dialectParameters = parameters
+		s.dialect = statement.Dialect{BackslashEscapes: parameters.get("standard_conforming_strings") == "off",
+			Encoding: statement.ParseEncoding(parameters.get("client_encoding"))}
 	}
 	return s.dialect
 }
@@ -165,21 +148,7 @@ func (s *session) divertToPrimary(cause error) error {
 	return nil
 }
 
-// keepOnPrimary handles a statement that a replica has not restored as it is. It reports whether the replica's copy can replace it.
-func (s *session) keepOnPrimary(name string, restored routerlink.Definition) (isEquivalent bool) {
-	definition := s.state.statements[name].Value()
-	// A gateway does not describe a statement that may write, and the two can record equal settings differently.
-	if restored.Source == definition.Source && (restored.Signature == 0 || routerlink.MatchSignatures(restored.Signature, definition.Signature)) {
-		return true
-	}
-	if !s.primary.statements.hasStatement(name) {
-		s.primary.statements.setStatement(name, definition)
-	}
-	return false
-}
-
-// finishRestoration follows restoreState. It moves the span to the primary if the replica has refused the settings or a statement
-// that the span uses.
+// finishRestoration follows restoreState. It moves the span to the primary if the replica has refused the settings.
 func (s *session) finishRestoration(refusal *replicaError) error {
 	if refusal != nil {
 		s.primary.refusedSettings = s.state.settings
@@ -187,9 +156,6 @@ func (s *session) finishRestoration(refusal *replicaError) error {
 	}
 	s.state.setSettings(s.connection.state.settings) // The replica's form of settings that come from the primary.
 	s.routing.NoteMaxStaleness(s.connection.state.maxStaleness)
-	if len(s.primary.statements.statements) > 0 && s.classifyRequests(s.span.messages).Target == statement.TargetPrimary {
-		return s.divertToPrimary(errors.New("the replica cannot prepare a statement of the session"))
-	}
 	return nil
 }
 
@@ -205,10 +171,7 @@ func (s *session) noteTypes(messageType byte, body []byte) (hasUserTypes bool) {
 // checkDescription keeps a replica's own OIDs of types from a client that also gets the primary's.
 func (e *exchange) checkDescription(message []byte) error {
 	s, c := e.session, e.connection
-	if s.primary == nil || !s.noteTypes(message[0], message[pgwire.HeaderSize:]) || c.backend != nil {
-		return nil
-	}
-	if state := s.server.fleet.view.Load().states.Find(c.replica.id); state != nil && state.TypeOIDs.IsPrimary {
+	if s.primary == nil || !s.noteTypes(message[0], message[pgwire.HeaderSize:]) || s.server.hasPrimaryTypeOIDs(c) {
 		return nil
 	}
 	return cmp.Or[error](s.divertToPrimary(errOtherTypeOIDs), errOtherTypeOIDs)

@@ -30,12 +30,6 @@ type primarySession struct {
 	heldSince  time.Time
 	// keepsConnection is set once the session has used currval or lastval, or has had a statement that no other connection could prepare.
 	keepsConnection bool
-	// statements has the prepared statements that only the primary runs. With sharesStatements the session's state has copies
-	// of those that a replica accepts.
-	statements       sessionState
-	sharesStatements bool
-	// replicaStatements has those of the session's state that call slipstream.position(), which the primary has refused to prepare.
-	replicaStatements sessionState
 	// loginSettings are those that login triggers have assigned on a replica. hasAdoptedLoginSettings is set by adoptLoginSettings.
 	loginSettings           routerlink.Settings
 	hasAdoptedLoginSettings bool
@@ -62,8 +56,6 @@ type primaryBackend struct {
 	positionFunction uint32
 	// effects covers the SQL that the connection has received for its owner.
 	effects statement.SessionEffects
-	// parsedNames has the statements that the owner may have prepared since the last export.
-	parsedNames map[string]bool
 	backendExport
 	// roleCheckedAt is the time of the login, or of the latest checkRoleOnPrimary.
 	roleCheckedAt time.Time

@@ -1,124 +1,70 @@
 package router
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
-
-	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
-	"slipstream/internal/pgwire/routerlink"
 )
 
-const listStatementsSQL = `SELECT hex_name, from_sql, statement, pg_catalog.array_to_string(parameter_types::pg_catalog.oid[], ' ')
-	FROM pg_catalog.pg_prepared_statement(), pg_catalog.encode(pg_catalog.convert_to(name, pg_catalog.getdatabaseencoding()), 'hex') hex_name
+// listStatementsSQL returns the query strings that have prepared the statements $names, which are hexadecimal.
+var listStatementsSQL = `SELECT hex_name, statement FROM pg_catalog.pg_prepared_statement(), ` + formatHex("name") + ` hex_name
 	WHERE hex_name = ANY ('{$names}')`
 
-// unmatchedSignature marks a statement whose result has other types by now than the client knows.
-const unmatchedSignature = 1
-
-// exportStatements updates the session's prepared statements. names are those that the backend has.
-func (s *session) exportStatements(c *connection, names map[string]string) error {
-	for name := range c.state.statements {
-		if _, exists := names[name]; !exists {
-			s.setPrimaryStatement(c, name, routerlink.Definition{})
+// exportStatements adds what functions and DO blocks have done to the session's statements. versions has the backend's
+// statements, with the prepare_time of those of PREPARE, and else an empty string.
+func (s *session) exportStatements(c *connection, versions map[string]string) error {
+	defer func() { s.state.setStatementHash(s.statements.hash) }()
+	for name, present := range c.statements {
+		// The name of an export is in the database's encoding, and that of a message in the client's.
+		if _, exists := versions[name]; !exists && name != "" && (isASCII(name) || s.hasDatabaseEncoding(c)) {
+			delete(c.statements, name)
+			if own := s.statements.byName[name]; own != nil && own.id == present.statementID {
+				s.statements.set(name, nil)
+			}
 		}
 	}
 	var changedNames []string
-	for name := range names {
-		if !c.state.hasStatement(name) || c.backend.parsedNames[name] {
+	for name, version := range versions {
+		if version != "" && c.statements[name].version != version {
 			changedNames = append(changedNames, hex.EncodeToString([]byte(name)))
 		}
 	}
-	const batchSize = maxRequestSize / 128 // A Describe and a Sync have fewer bytes than the divisor.
-	for batch := range slices.Chunk(changedNames, batchSize) {
-		rows, err := s.queryPrimary(c, strings.Replace(listStatementsSQL, "$names", strings.Join(batch, ","), 1))
-		if err == nil {
-			err = s.addStatements(c, rows)
-		}
-		if err != nil {
-			return err
-		}
+	if len(changedNames) == 0 {
+		return nil
 	}
-	clear(c.backend.parsedNames)
-	return nil
-}
-
-// addStatements takes rows of listStatementsSQL.
-func (s *session) addStatements(c *connection, rows [][]string) error {
-	var messages []byte
+	rows, err := s.queryPrimary(c, strings.Replace(listStatementsSQL, "$names", strings.Join(changedNames, ","), 1))
 	for _, row := range rows {
-		name, _ := hex.DecodeString(row[0])
-		row[0], messages = string(name), pgwire.AppendMessage(pgwire.AppendMessage(messages, 'D', "S", string(name), pgwire.Terminator), 'S')
+		name := decodeHex(row[0])
+		err = errors.Join(err, s.exportStatement(c, name, versions[name], row[1]))
 	}
-	descriptions, err := s.runOnBackend(c, messages, len(rows))
-	if err != nil {
-		return err
+	return err
+}
+
+func (s *session) hasDatabaseEncoding(c *connection) bool {
+	return c.parameters.get("client_encoding") == c.parameters.get("server_encoding")
+}
+
+// exportStatement takes a statement of PREPARE whose version is new. sql is its whole query string, whose other commands must not run again.
+func (s *session) exportStatement(c *connection, name, version, sql string) error {
+	present, own := c.statements[name], s.statements.byName[name]
+	if present.version == "" && own != nil && own.isFromSQL() && strings.Contains(sql, own.text) {
+		present.version = version // It is the one that the router has seen or restored.
+		c.statements[name] = present
+		return nil
 	}
-	for index, row := range rows {
-		name, isFromSQL, text := row[0], row[1] == "t", row[2]
-		if err := descriptions[index].err; err != nil && err.getField('C') != pgerrcode.FeatureNotSupported {
-			s.primary.keepsConnection = true // It may be valid again in a later transaction, as with a temporary table or SET LOCAL.
-		}
-		definition := routerlink.Definition{Settings: s.state.settings.Value().SelectAnalysisSettings()}
-		if isFromSQL {
-			if definition.Source = s.findPrepareCommand(name, text); definition.Source == "" {
-				return errors.New("the command that has prepared a statement is unknown")
-			}
-		} else {
-			typeOIDs := strings.Fields(row[3])
-			types := binary.BigEndian.AppendUint16(nil, uint16(len(typeOIDs)))
-			for _, typeOID := range typeOIDs {
-				parsed, _ := strconv.ParseUint(typeOID, 10, 32)
-				types = binary.BigEndian.AppendUint32(types, uint32(parsed))
-			}
-			definition.Source = string(pgwire.AppendMessage(nil, 'P', name, pgwire.Terminator, text, pgwire.Terminator, string(types)))
-			if descriptions[index].signature.HasUserTypes {
-				s.routing.NoteUserTypes()
-			}
-			if definition.Signature = descriptions[index].signature.GetHash(true); descriptions[index].err != nil {
-				definition.Signature = unmatchedSignature
-			}
-		}
-		s.setPrimaryStatement(c, name, definition)
+	commands := slices.DeleteFunc(statement.FindPreparedUse(sql, s.getDialect()).Commands, func(command statement.PreparedCommand) bool {
+		return command.Action != statement.ActionPrepare || truncateName(command.Name) != name
+	})
+	if len(commands) != 1 {
+		return errors.New("the command that has prepared a statement is unknown")
 	}
+	source := pgwire.AppendMessage(nil, 'Q', commands[0].Text, pgwire.Terminator)
+	own = newPreparedStatement(source, s.state.settings.Value().SelectAnalysisSettings(), s.getDialect())
+	s.statements.set(name, own)
+	c.statements[name] = statementCopy{statementID: own.id, sequence: own.id, definition: own.statementDefinition, version: version}
 	return nil
-}
-
-// findPrepareCommand returns the Query message that prepares name, or "". PostgreSQL keeps the whole query string, whose
-// other statements must not run again.
-func (s *session) findPrepareCommand(name, sql string) (source string) {
-	for scanner := statement.NewScanner(sql, s.getDialect()); scanner.HasNext(); {
-		if next := scanner.Next(); next.Command == statement.CommandPrepare && next.Name[:min(len(next.Name), pgwire.MaxNameSize)] == name {
-			if source != "" {
-				return ""
-			}
-			source = string(pgwire.AppendMessage(nil, 'Q', next.Text, pgwire.Terminator))
-		}
-	}
-	return source
-}
-
-// setPrimaryStatement records a statement that c has, or with a zero definition lacks. Reads also follow the session to the replicas.
-func (s *session) setPrimaryStatement(c *connection, name string, definition routerlink.Definition) {
-	c.state.setStatement(name, definition)
-	s.state.setStatement(name, routerlink.Definition{})
-	s.primary.statements.setStatement(name, routerlink.Definition{})
-	if definition.Source == "" {
-		return
-	}
-	var found statement.Routing
-	found.Add(getSourceText(definition.Source), s.getDialect())
-	needsPrimary := found.Target == statement.TargetPrimary || definition.Signature == unmatchedSignature
-	if needsPrimary {
-		s.primary.statements.setStatement(name, definition)
-	}
-	if !needsPrimary || s.primary.sharesStatements {
-		s.state.setStatement(name, definition)
-	}
 }

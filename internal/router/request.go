@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/pgwire"
-	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/router/routing"
 )
 
@@ -114,7 +113,7 @@ func (s *session) runAttempt(index int) error {
 	} else if s.isParked {
 		s.setParked(false, time.Now())
 		needsAttach = s.isAttachDue()
-		s.span.unnamed.isOnConnection = s.connection.hasUnnamedStatement && !needsAttach
+		s.restartStatements()
 	}
 	for ; index < len(s.span.requests); index, needsAttach = index+1, false {
 		if err := s.exchangeRequest(index, needsAttach); err != nil || s.span == nil {
@@ -140,11 +139,10 @@ func (s *session) prepareConnection() (needsAttach bool, err error) {
 		return false, errOtherTypeOIDs
 	}
 	span.responses.restart()
-	span.unnamed.restart(s.unnamedStatement)
+	s.restartStatements()
 	span.isSkipping = false
 	// Any request elsewhere has replaced lastConnection, so this one's replica has all that the session has seen.
-	if c == previous && c.owner == s && s.routing.Status() == 'I' && !s.isAttachDue() {
-		span.unnamed.isOnConnection = c.hasUnnamedStatement
+	if c == previous && c.owner == s && s.routing.Status() == 'I' && !span.statements.needsAll && !s.isAttachDue() {
 		return false, nil
 	}
 	c.owner = s
@@ -161,19 +159,11 @@ func isTemporary(err error) bool {
 func (s *session) commitState() {
 	span := s.span
 	for index := range span.reports {
-		if s.state.apply(&span.reports[index]); s.primary != nil {
-			for _, changed := range span.reports[index].Statements {
-				s.primary.statements.setStatement(changed.Name, routerlink.Definition{})
-			}
-		}
+		s.state.apply(&span.reports[index])
 	}
-	if statement := span.unnamed.delivered; span.unnamed.hasDelivered {
-		if cap(s.unnamedStatement) > max(clientBufferSize, 2*len(statement)) {
-			s.unnamedStatement = nil
-		}
-		s.unnamedStatement = append(s.unnamedStatement[:0], statement...)
-	}
-	span.reports, span.unnamed.hasDelivered = nil, false
+	span.reports = nil
+	span.statements.commit()
+	s.state.setStatementHash(s.statements.hash)
 }
 
 func (s *session) endSpan() {

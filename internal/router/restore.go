@@ -2,8 +2,6 @@ package router
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -30,11 +28,8 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	return attach.AppendMessage(output)
 }
 
-// outdatedDefinition differs from that of any session's statement.
-var outdatedDefinition = routerlink.Definition{Source: "outdated"}
-
-// restoreState gives the connection the session's settings and named statements, with ordinary requests whose responses
-// the client does not see. The gateway's reports keep the connection's state up to date.
+// restoreState gives the connection the session's settings, and removes other sessions' statements, with ordinary requests whose
+// responses the client does not see. The gateway's reports keep the connection's state up to date.
 func (s *session) restoreState() error {
 	c := s.connection
 	// The Attach comes first, so that the replica has the roles and tables that the session has seen.
@@ -53,105 +48,39 @@ func (s *session) restoreState() error {
 		}
 	}
 	defer func() { c.hasChangedFormats = false }() // The assignments below precede every call of a function.
-	// An invalidation can have made the store analyze any statement again, under the previous session's settings.
-	if present, target := c.state.settings, s.state.settings; hasOtherConstants || present != target &&
-		present.Value().SelectAnalysisSettings() != target.Value().SelectAnalysisSettings() {
-		for _, name := range slices.Collect(maps.Keys(c.state.statements)) {
-			c.state.setStatement(name, outdatedDefinition)
-		}
-	}
-	assignSettings := func(target routerlink.Settings) (*replicaError, error) {
-		present := c.state.settings.Value()
-		if present == target {
-			return nil, nil
-		}
-		refusal, err := run(pgwire.AppendMessage(nil, 'Q', s.pool.formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
-		if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
-			return nil, &fault{kind: routing.FaultLost, cause: refusal}
-		}
-		return refusal, err
-	}
-	for {
-		messages, names := s.formatStatementRequest()
-		if messages == nil {
-			refusal, err := assignSettings(s.state.settings.Value())
-			if s.primary != nil && err == nil {
-				err = s.finishRestoration(refusal)
-			}
-			if refusal == nil || err != nil {
-				return err
-			}
-			cause := convertError(refusal)
-			cause.Message = "terminating connection because its settings cannot be restored on another connection: " + cause.Message
-			return cause
-		}
-		if len(names) > 0 { // After a refusal they get other settings, and are dropped below.
-			if _, err := assignSettings(s.state.settings.Value().ReplaceAnalysisSettings(s.state.statements[names[0]].Value().Settings)); err != nil {
-				return err
-			}
-		}
-		previousCount := len(c.state.statements)
-		refusal, err := run(messages)
-		if err != nil {
+	// A replica can have analyzed any copy again under the formats of the present session or of the previous one.
+	settings := s.span.statements.settings
+	hasSameFormats := func(own *preparedStatement) bool { return len(listDifferingFormats(own.settings, settings)) == 0 }
+	delete(c.statements, "") // The Attach removes it.
+	if removal := c.statements.assignTo(&s.statements, hasSameFormats); removal != nil {
+		if refusal, err := run(removal); err != nil {
 			return err
-		}
-		// A statement that is invalid or has other types by now would fail on its own connection too. Drivers prepare a missing one again.
-		hasDropped := false
-		for _, name := range names {
-			if restored, exists := c.state.statements[name]; restored != s.state.statements[name] {
-				var replacement routerlink.Definition
-				if exists {
-					replacement = restored.Value()
-				}
-				if !replacement.Matches(s.state.statements[name].Value()) && (s.primary == nil || !s.keepOnPrimary(name, replacement)) {
-					replacement = routerlink.Definition{}
-				}
-				s.state.setStatement(name, replacement)
-				if hasDropped = true; !exists {
-					break // The gateway has skipped the rest.
-				}
-			}
-		}
-		if !hasDropped && (refusal != nil || len(c.state.statements) == previousCount) {
-			return &fault{kind: routing.FaultLost, cause: errors.New("the replica could not restore the prepared statements")}
+		} else if refusal != nil {
+			return &fault{kind: routing.FaultLost, cause: refusal}
 		}
 	}
-}
-
-// formatStatementRequest returns the next request that brings the connection's statements closer to the session's, and
-// the names that it prepares, which all have the same Settings. It returns nil once they are equal.
-func (s *session) formatStatementRequest() (messages []byte, names []string) {
-	present, target := s.connection.state.statements, s.state.statements
-	for name, definition := range present {
-		if target[name] != definition && len(messages) < maxRequestSize {
-			messages = pgwire.AppendMessage(messages, 'C', "S", name, pgwire.Terminator)
-		}
+	var refusal *replicaError
+	var err error
+	if present, target := c.state.settings.Value(), s.state.settings.Value(); present != target {
+		refusal, err = run(pgwire.AppendMessage(nil, 'Q', s.pool.formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
 	}
-	if messages != nil {
-		return pgwire.AppendMessage(messages, 'S'), nil
+	if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
+		return &fault{kind: routing.FaultLost, cause: refusal}
 	}
-	var lastQueryName string
-	var settings routerlink.Settings
-	for name, definition := range target {
-		if present[name] == definition {
-			continue
-		}
-		if source := definition.Value().Source; source[0] == 'Q' {
-			lastQueryName = name
-		} else if len(names) == 0 || definition.Value().Settings == settings {
-			messages, names, settings = append(messages, source...), append(names, name), definition.Value().Settings
-		}
-		if len(messages) >= maxRequestSize {
-			break
-		}
+	if s.primary != nil && err == nil {
+		err = s.finishRestoration(refusal)
 	}
 	switch {
-	case messages != nil:
-		return pgwire.AppendMessage(messages, 'S'), names
-	case lastQueryName != "":
-		return []byte(target[lastQueryName].Value().Source), []string{lastQueryName}
+	case err != nil:
+		return err
+	case refusal != nil:
+		cause := convertError(refusal)
+		cause.Message = "terminating connection because its settings cannot be restored on another connection: " + cause.Message
+		return cause
+	case s.span.statements.needsAll:
+		return s.restoreAllStatements(prefix)
 	}
-	return nil, nil
+	return nil
 }
 
 // runHiddenRequest returns the error of a request that any replica would give. Any other error is a fault.
@@ -162,7 +91,7 @@ func (s *session) runHiddenRequest(messages []byte, hasAttach bool) (*replicaErr
 		return nil, err
 	}
 	for {
-		message, err := e.readMessage()
+		message, err := e.readWholeMessage()
 		if err != nil {
 			return nil, err
 		}

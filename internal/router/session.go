@@ -46,9 +46,11 @@ type session struct {
 	routing routing.Session
 	replica *replica
 	primary *primarySession // nil if the session cannot use the primary
-	// state and unnamedStatement are those at the start of the span. The latter is a Parse message, or empty.
+	// state and statements are those at the start of the span. stateParameters are the parameters that belong to state.
 	state            sessionState
-	unnamedStatement []byte
+	statements       statementSet
+	stateParameters  parameterSet
+	analysisSettings analysisSettingsCache
 	// parameters are those that the client has received.
 	parameters     parameterSet
 	lastConnection *connection
@@ -148,7 +150,7 @@ func (s *session) readRequest() error {
 
 func (s *session) beginRequest() {
 	if s.span == nil {
-		s.span = newSpan(s.routing.Status(), s.unnamedStatement)
+		s.span = newSpan(s.routing.Status(), &s.statements, s.parameters)
 	}
 	if s.span.isAtGroupStart() {
 		s.isCanceled.Store(false)

@@ -49,25 +49,29 @@ type span struct {
 	readsNoData bool
 	// attach has the transaction in which the span begins.
 	attach routerlink.Attach
-	// reports holds the delivered reports that change the session's state, which they do when the span ends.
-	reports   []routerlink.Report
-	unnamed   unnamedTracker
-	responses responses
-	output    []byte // the next write to the gateway
+	// reports holds the delivered reports that change the session's settings, which they do when the span ends.
+	reports []routerlink.Report
+	// startParameters are those that the client had received before the span.
+	startParameters parameterSet
+	statements      statementTracker
+	responses       responses
+	output          []byte // the next write to the gateway
 }
 
 var spanCache = sync.Pool{New: func() any { return &span{} }}
 
-func newSpan(status byte, unnamedStatement []byte) *span {
+func newSpan(status byte, statements *statementSet, parameters parameterSet) *span {
 	s := spanCache.Get().(*span)
-	s.attach.IsFailed, s.unnamed.current = status == 'E', unnamedStatement
+	s.attach.IsFailed = status == 'E'
+	s.statements.committed, s.startParameters = statements, parameters
 	s.responses.hasher.SetSeed(hashSeed)
 	return s
 }
 
 func (s *span) recycle() {
 	if max(cap(s.messages), cap(s.responses.held), cap(s.output)) <= maxReusedSize {
-		*s = span{messages: s.messages[:0], requests: s.requests[:0], responses: responses{held: s.responses.held[:0]}, output: s.output[:0]}
+		s.statements.reset()
+		*s = span{statements: s.statements, messages: s.messages[:0], requests: s.requests[:0], responses: responses{held: s.responses.held[:0]}, output: s.output[:0]}
 		spanCache.Put(s)
 	}
 }
@@ -100,6 +104,12 @@ func (s *span) getStartOffset(index int) int {
 
 func (s *span) getRequest(index int) []byte {
 	return s.messages[s.getStartOffset(index):s.requests[index].endOffset]
+}
+
+// holdNotification adds a notification that has arrived during a request of the router's own to the responses.
+func (s *span) holdNotification(message []byte) {
+	s.hasCommit = true
+	s.responses.held = append(s.responses.held, message...)
 }
 
 // truncate drops all requests, and reports whether that includes some of the current group.
@@ -143,6 +153,9 @@ func (r *responses) restart() {
 	r.hasher.Reset()
 	r.receivedSize, r.held, r.delivery = 0, r.held[:0], routing.Delivery{}
 }
+
+// hasUndeliveredPart reports whether a message that bypassed held could reach the client too early, or inside another one.
+func (r *responses) hasUndeliveredPart() bool { return len(r.held) > 0 || r.isInMessage }
 
 // isVerifying reports whether the client has received the next responses already.
 func (r *responses) isVerifying() bool { return r.receivedSize < r.delivered.size }

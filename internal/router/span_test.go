@@ -15,7 +15,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add([]byte("abcdef"), []byte("abcdeXgh"), uint8(0))
 	f.Add([]byte("abcdef"), []byte("abc"), uint8(9))
 	f.Fuzz(func(t *testing.T, delivered, replayed []byte, pieceSize uint8) {
-		r := &newSpan('I', nil).responses
+		r := &newSpan('I', nil, parameterSet{}).responses
 		r.add(delivered, delivered)
 		r.delivered = checksum{r.receivedSize, r.hasher.Sum64()}
 		r.restart()
@@ -38,8 +38,16 @@ func FuzzRequest(f *testing.F) {
 	f.Add(byte('T'), "\x00\x02a\x00123456")
 	f.Fuzz(func(t *testing.T, messageType byte, body string) {
 		message := pgwire.AppendMessage(nil, messageType, body)
-		tracker := unnamedTracker{current: pgwire.AppendMessage(nil, 'P')}
-		if output := tracker.appendRequest(nil, message, false); !bytes.HasSuffix(output, message) {
+		tracker := statementTracker{committed: &statementSet{}}
+		tracker.restart(attemptContext{copies: statementCopies{}, hasPrimaryTypeOIDs: func() bool { return false }})
+		output, _, _ := tracker.appendMessages(nil, message, false)
+		for _, response := range [][]byte{pgwire.AppendMessage(nil, '1'), message} {
+			tracker.noteResponse(response)
+		}
+		if parsed := tracker.find(""); parsed != nil {
+			parsed.formatParameterTypes(tracker.hasPrimaryTypeOIDs)
+		}
+		if !bytes.HasPrefix(output, message) {
 			t.Errorf("the request %q has become %q", message, output)
 		}
 		if comparable := appendComparableDescription(nil, message); len(comparable) != len(message) {

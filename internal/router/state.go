@@ -14,12 +14,12 @@ import (
 
 var hashSeed = maphash.MakeSeed()
 
-// sessionState is the settings and the named prepared statements of a session or a connection. Equal texts of all sessions share
-// their memory.
+// sessionState is the settings of a session or a connection. Equal texts of all sessions share their memory.
 type sessionState struct {
 	settings     unique.Handle[routerlink.Settings]
 	maxStaleness time.Duration
-	statements   map[string]unique.Handle[routerlink.Definition]
+	// statementHash is the statementSet.hash of the session, or of the connection's latest one.
+	statementHash uint64
 	// hasMinPosition is set if settings name slipstream.min_lsn.
 	hasMinPosition bool
 	// hash is equal for equal states. It only selects a connection, whose state is then compared.
@@ -30,9 +30,6 @@ func (s *sessionState) apply(report *routerlink.Report) {
 	if report.HasSettings {
 		s.setSettings(unique.Make(report.Settings))
 		s.maxStaleness = report.MaxStaleness
-	}
-	for _, changed := range report.Statements {
-		s.setStatement(changed.Name, changed.Definition)
 	}
 }
 
@@ -52,24 +49,9 @@ func (s *sessionState) addSettings(added []routerlink.Setting) {
 	s.setSettings(unique.Make(routerlink.EncodeSettings(append(kept, added...))))
 }
 
-// setStatement removes the statement if definition is zero.
-func (s *sessionState) setStatement(name string, definition routerlink.Definition) {
-	if previous, exists := s.statements[name]; exists {
-		s.hash -= maphash.Comparable(hashSeed, previous.Value())
-		delete(s.statements, name)
-	}
-	if definition.Source == "" {
-		return
-	}
-	if s.statements == nil {
-		s.statements = map[string]unique.Handle[routerlink.Definition]{}
-	}
-	s.statements[name], s.hash = unique.Make(definition), s.hash+maphash.Comparable(hashSeed, definition)
-}
-
-func (s *sessionState) hasStatement(name string) bool {
-	_, exists := s.statements[name]
-	return exists
+func (s *sessionState) setStatementHash(statementHash uint64) {
+	s.hash += statementHash - s.statementHash
+	s.statementHash = statementHash
 }
 
 // canReplace reports whether a connection with the state other can get this one. No command removes a placeholder.

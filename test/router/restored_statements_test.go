@@ -1,13 +1,11 @@
 package router
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func testPositionStatementSurvivesWrites(t *testing.T, f *fleet) {
@@ -33,18 +31,12 @@ func testPositionStatementSurvivesWrites(t *testing.T, f *fleet) {
 }
 
 func testWriteBesideLockedTableOfAStatement(t *testing.T, f *fleet) {
-	c, locker, observer := f.connect(t), f.ConnectPrimary(t), f.ConnectPrimary(t)
+	c, locker := f.connect(t), f.ConnectPrimary(t)
 	c.prepare("unrelated", "SELECT count(*) FROM item")
+	c.expect("PREPARE by_sql AS SELECT count(*) FROM item", "I")
 	pgtest.Exec(t, locker, "BEGIN; LOCK item")
-	c.sendQuery("SELECT add_event('beside a lock')")
-	var checkErr error
-	pgtest.WaitUntil(t, "the write waits or has committed", func() bool {
-		if pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'item'::regclass AND NOT granted)") {
-			checkErr = errors.New("the write to event waits for the lock on item")
-		}
-		return checkErr != nil || pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM event WHERE name = 'beside a lock')")
-	})
+	c.expect("SELECT add_event('beside a lock')", "1 I")
 	pgtest.Exec(t, locker, "ROLLBACK")
-	c.expectResponse("the write", "1 I")
-	testsupport.ExpectKnownIssue(t, "A routed write can wait for an unrelated table", "waits for the lock on item", checkErr)
+	c.expect("BEGIN; EXECUTE by_sql", "1000 T")
+	c.expectExecution("unrelated", "1000 T")
 }

@@ -123,10 +123,12 @@ func testStatementKeepsItsTypes(t *testing.T, f *fleet) {
 	f.ExecPrimary(t, "ALTER TABLE altered ALTER value TYPE real")
 	f.WaitUntilCaughtUp(t)
 	later.prepare("read", "SELECT value FROM altered")
-	earlier.expectExecution("read", "!26000 I")
+	earlier.expectExecution("read", "!0A000 I")
 	earlier.expectExecution("unaffected", "1 I")
 	later.expectExecution("read", "2 I")
+	earlier.expect("DEALLOCATE read", "I")
 	earlier.prepare("read", "SELECT value FROM altered")
+	earlier.expectExecution("read", "2 I")
 }
 
 // testStatementKeepsItsSettings covers the constants and names that PostgreSQL resolves when it prepares a statement.

@@ -47,7 +47,7 @@ func testStatementNoticesReplacedType(t *testing.T, f *fleet) {
 	f.ExecPrimary(t, "DROP TYPE size; CREATE TYPE size AS (width real)")
 	f.WaitUntilCaughtUp(t)
 	f.useOnly(t, 1)
-	c.expectExecution("read", "!26000 I")
+	c.expectExecution("read", "!0A000 I")
 }
 
 // createLocalType occupies the primary's next OIDs on replica 1, so that the type color keeps the store's own there.

@@ -240,7 +240,7 @@ func testStatementsFollowWrites(t *testing.T, f *fleet) {
 	f.terminateOnPrimary(t, c)
 	f.ExecPrimary(t, "ALTER TABLE changing ALTER value TYPE real")
 	c.expectExecution("write", "5 I")
-	c.expectExecution("changed", "!26000 I")
+	c.expectExecution("changed", "!0A000 I")
 	c.expect("BEGIN; EXECUTE by_sql; SELECT value FROM counter; COMMIT", "f 5 I")
 	c.expect("DEALLOCATE ALL", "I")
 	c.expectExecution("write", "!26000 I")

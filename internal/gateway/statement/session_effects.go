@@ -90,9 +90,8 @@ type SessionEffects struct {
 	HasUnknownIdentifiers bool
 	// MayWrite is set by the keyword of a command that writes, in code or at the start of one of its strings.
 	MayWrite bool
-	// HasCopy is set by COPY, and PreparedNames has the statements of PREPARE.
-	HasCopy       bool
-	PreparedNames []string
+	// HasCopy is set by COPY.
+	HasCopy bool
 }
 
 // AddStatements includes a client's statements. It returns the calls of set_config that have a parameter as their name or value.
@@ -112,8 +111,6 @@ func (e *SessionEffects) AddStatements(sql string, dialect Dialect) (unbound []A
 		case first.isWord("show"):
 			lookahead.advance()
 			e.AddReadName(lookahead.acceptSettingName())
-		case first.isWord("prepare"):
-			e.PreparedNames = append(e.PreparedNames, strings.Clone(lookahead.classify().Name))
 		case first.isWord("do"):
 			e.addDoBlock(lookahead)
 		case first.isWord("copy"):

@@ -37,12 +37,14 @@ const (
 	FaultUnavailable
 	// FaultCanceled means that a cancel request has preceded the write to the primary.
 	FaultCanceled
+	// FaultStatement means that the request has executed a prepared statement of which its connection has no copy.
+	FaultStatement
 	faultCount
 )
 
 var faultNames = [faultCount]string{
 	"stale", "conflict", "missing", "primary", "silent", "waiting", "lost", "store_lost", "expired", "behind", "history", "mismatch",
-	"unavailable", "canceled"}
+	"unavailable", "canceled", "statement"}
 
 func (f Fault) String() string { return faultNames[f] }
 
@@ -244,6 +246,11 @@ func (s *Session) decideOnReplica(fault Fault, attempt Attempt, fleet Fleet, bud
 	canReplay := !isBound && !s.span.isTruncated && !attempt.IsCanceled
 	switch fault {
 	case FaultPrimary:
+		return ActionContinue
+	case FaultStatement:
+		if canReplay && !s.span.isPinned && !s.request.hasDelivered {
+			return ActionReplay
+		}
 		return ActionContinue
 	case FaultStale, FaultConflict, FaultMissing:
 		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered &&
