@@ -8,7 +8,7 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestEveryHostOfAFormerSystemIsRejected(t *testing.T) {
+func TestOtherSystemIsAdmittedOnlyAtTheFollowedAddress(t *testing.T) {
 	t.Parallel()
 	guard, err := OpenTimelineGuard("host=former,standby,successor", t.TempDir())
 	testsupport.RequireNoError(t, err)
@@ -18,7 +18,7 @@ func TestEveryHostOfAFormerSystemIsRejected(t *testing.T) {
 	}
 	for candidate, isExpectedFormer := range map[followedHost]bool{
 		{"former:5432", 1, 1}: true, {"former:5432", 1, 2}: true, {"standby:5432", 1, 2}: true,
-		{"former:5432", 2, 2}: false, {"successor:5432", 1, 2}: false, {"standby:5432", 3, 1}: false,
+		{"former:5432", 2, 2}: false, {"successor:5432", 1, 2}: false, {"standby:5432", 3, 1}: true,
 	} {
 		if err := guard.admitHost(candidate); errors.Is(err, change.ErrFormerPrimary) != isExpectedFormer {
 			t.Errorf("admitHost(%+v) returned %v; expected a rejection: %t", candidate, err, isExpectedFormer)

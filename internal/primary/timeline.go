@@ -40,7 +40,7 @@ type timelineState struct {
 	Sources map[uint64][]string `json:"sources"`
 	// Address is that of the last primary. It decides between two standbys whose promotions have chosen the same timeline.
 	Address string `json:"address,omitempty"`
-	// FollowedHost has replaced FormerHosts, which are on its timeline or of other systems. Only a relay has them.
+	// FollowedHost has replaced FormerHosts, which are on its timeline. Only a relay has them.
 	FollowedHost followedHost   `json:"followed_host,omitzero"`
 	FormerHosts  []followedHost `json:"former_hosts,omitempty"`
 }

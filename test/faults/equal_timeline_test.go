@@ -21,12 +21,13 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 	c.stopStandby(t)
 	c.primary.Stop()
 	testsupport.RequireNoError(t, os.Remove(filepath.Join(c.standby.DataDirectory(), "standby.signal")))
-	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
-	testsupport.RequireNoError(t, relay.Start())
+	testsupport.RequireNoError(t, errors.Join(c.standby.Start(t.Context()), c.primary.Start(t.Context()), relay.Start()))
+	c.waitForRelayRefusal(t, "are both primaries") // It was down during the move.
+	c.primary.Stop()
 	c.PrimaryDSN = c.standby.TCPDSN()
 	c.insertRows(t, "new", 10)
 	c.requireRestoredRows(t)
-	c.requireNoReturnToPrimary(t)
+	c.requireNoReturnToPrimary(t, "which replaced it")
 
 	replica := c.Replicas[0]
 	testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.RemoveAll(replica.DataDirectory), replica.Start()))
@@ -40,7 +41,7 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 }
 
 // requireNoReturnToPrimary runs c.primary while its successor c.standby is stopped.
-func (c *failoverCluster) requireNoReturnToPrimary(t *testing.T) {
+func (c *failoverCluster) requireNoReturnToPrimary(t *testing.T, reason string) {
 	relay := c.Relays[0]
 	visible := c.GetReplicaStatus(t, 0).VisibleLSN
 	pgtest.WaitUntil(t, "the relay's log is durable", func() bool { return c.GetRelayStatus(t, 0).DurableLSN >= visible })
@@ -50,13 +51,7 @@ func (c *failoverCluster) requireNoReturnToPrimary(t *testing.T) {
 	c.standby.Stop()
 	testsupport.RequireNoError(t, c.primary.Start(t.Context()))
 	testsupport.RequireNoError(t, relay.Start())
-	pgtest.WaitUntil(t, "the relay refuses the former primary", func() bool {
-		status := c.GetRelayStatus(t, 0)
-		if status.LogRestarts > 0 {
-			t.Fatalf("the relay has discarded its log: %s", status.LogRestartReason)
-		}
-		return strings.Contains(status.Reason, "which replaced it")
-	})
+	c.waitForRelayRefusal(t, reason)
 	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
 	c.insertRows(t, "new", 10)
 	c.CompareTables(t)

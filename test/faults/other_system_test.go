@@ -1,6 +1,8 @@
 package faults_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
@@ -8,7 +10,19 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestRelayDoesNotReturnToAFormerPrimaryOfAnotherSystem(t *testing.T) {
+// waitForRelayRefusal fails if the relay discards its log before its status has reason.
+func (c *failoverCluster) waitForRelayRefusal(t *testing.T, reason string) {
+	t.Helper()
+	pgtest.WaitUntil(t, "the relay's status has "+reason, func() bool {
+		status := c.GetRelayStatus(t, 0)
+		if status.LogRestarts > 0 {
+			t.Fatalf("the relay has discarded its log: %s", status.LogRestartReason)
+		}
+		return strings.Contains(status.Reason, reason)
+	})
+}
+
+func TestOnlyAnOperatorMovesARelayToAnotherSystem(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		former, successor := pgtest.StartPrimary(t, nil), pgtest.StartPrimary(t, nil)
@@ -17,14 +31,21 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfAnotherSystem(t *testing.T) {
 		dsn := pgtest.FormatDSN(former.Port(), successor.Port())
 		c := &failoverCluster{Cluster: clustertest.Start(t, clustertest.Options{Source: source, PrimaryDSN: dsn, Fixture: failoverFixture}), primary: former, standby: successor}
 		relay := c.Relays[0]
-		testsupport.RequireNoError(t, relay.Stop())
 		former.Stop()
 		testsupport.RequireNoError(t, successor.Start(t.Context()))
-		testsupport.RequireNoError(t, relay.Start())
-		c.PrimaryDSN = successor.TCPDSN()
+		c.waitForRelayRefusal(t, "to adopt it")
+		if pgtest.QueryValue[bool](t, successor.Open(t), "SELECT to_regnamespace('slipstream') IS NOT NULL") {
+			t.Error("the relay has set up the other system")
+		}
+
+		c.PrimaryDSN, relay.PrimaryDSN = successor.TCPDSN(), successor.TCPDSN()
+		testsupport.RequireNoError(t, relay.Restart())
 		c.requireRestoredRows(t)
 		c.insertRows(t, "new", 10)
 		c.CompareTables(t)
-		c.requireNoReturnToPrimary(t)
+		relay.PrimaryDSN = dsn
+		testsupport.RequireNoError(t, errors.Join(relay.Stop(), relay.Start()))
+		c.CompareTables(t)
+		c.requireNoReturnToPrimary(t, "to adopt it")
 	})
 }

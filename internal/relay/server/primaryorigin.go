@@ -56,6 +56,8 @@ type primaryOrigin struct {
 	timelines  *primary.TimelineGuard
 	promotions *primary.PromotionMonitor
 	latest     *latestHistory
+	// checkedRun is that of the latest readLineage.
+	checkedRun change.Run
 
 	// isSetupSettled is set once the set-up is no longer attempted, or a heartbeat has shown that the earlier one suffices.
 	isSetupSettled atomic.Bool
@@ -117,6 +119,9 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 func (o *primaryOrigin) prepare(ctx context.Context) error {
 	if stored := o.identity.Source; stored != "" && (o.config.Source == SourceAuto || o.config.Source == stored) {
 		return o.openSource()
+	}
+	if err := o.timelines.CheckHosts(ctx, o.config.PrimaryDSN); err != nil {
+		return err
 	}
 	if err := o.checkPrimary(ctx); err != nil {
 		return err
@@ -253,7 +258,9 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	defer func() { err = o.excludeFormerHost(err) }()
 	session := primary.NewSession(o.config.PrimaryDSN)
 	defer session.Close()
-	err = session.Run(ctx, lineageTimeout, o.checkDatabase)
+	if err = o.checkHostsOfNewRun(ctx, session); err == nil {
+		err = session.Run(ctx, lineageTimeout, o.checkDatabase)
+	}
 	if session.Close(); err != nil {
 		return change.Lineage{}, err
 	}
@@ -277,6 +284,7 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	}
 	defer primary.Close(conn)
 	lineage, err := primary.ReadHistory(ctx, conn)
+	o.checkedRun = run
 	lineage.StartTime, lineage.ResetTime = run.StartTime, run.ResetTime // confirmRun compares them with the history.
 	return lineage, err
 }

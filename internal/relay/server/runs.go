@@ -111,6 +111,18 @@ func newRunChangeError(expected, actual change.Run) error {
 	return fmt.Errorf("%w from %s to %s", errLineageChanged, expected, actual)
 }
 
+// checkHostsOfNewRun spares a reconnection within one run the wait for silent hosts.
+func (o *primaryOrigin) checkHostsOfNewRun(ctx context.Context, session *primary.Session) error {
+	var run change.Run
+	if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		run, err = primary.ReadRun(ctx, conn.PgConn())
+		return err
+	}); err != nil || run == o.checkedRun {
+		return err
+	}
+	return o.timelines.CheckHosts(ctx, o.config.PrimaryDSN)
+}
+
 // confirmRun follows the start of a stream. The primary had the run expected before, so the stream belongs to it if it still has.
 func (o *primaryOrigin) confirmRun(ctx context.Context, expected change.Run) error {
 	session := primary.NewSession(o.config.PrimaryDSN)

@@ -143,7 +143,7 @@ func checkSourceHistory(source *seed.TableCopy, lineage change.Lineage) error {
 		run.StartTime = source.PrimaryStartTime.UnixMicro()
 	}
 	if !run.IsSame(lineage.GetRun()) {
-		return fmt.Errorf("the %s has %s, but the replica follows %s", source.Source, run, lineage.GetRun())
+		return fmt.Errorf("the %s has %s, but the replica follows %s; if this lasts, correct --primary or --relay", source.Source, run, lineage.GetRun())
 	}
 	return nil
 }
