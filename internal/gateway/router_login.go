@@ -14,7 +14,6 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
-	"slipstream/internal/snapshot"
 )
 
 // RouterConfig lets routers connect for their clients.
@@ -25,16 +24,10 @@ type RouterConfig struct {
 	GetLocalPassword func(role string) string
 	// GetHistory is required with TokenFile.
 	GetHistory func() History
+	// GetLatest, if set, returns the history with the latest timeline that the replica knows of, which apply may have yet to follow.
+	GetLatest func() change.History
 	// HasPrimaryTypeOIDs is optional, and gives the field of routerlink.Status.
 	HasPrimaryTypeOIDs func() bool
-}
-
-// History is what the replica knows of the primary's history. It contains every snapshot that has been published so far.
-type History struct {
-	change.Lineage
-	// SeededAt is when the store was seeded. A restore of the primary before that uses the positions of lost commits again, and
-	// leaves no trace.
-	SeededAt snapshot.Instant
 }
 
 var errRouterDenied = &pgwire.Error{Code: pgerrcode.SQLServerRejectedEstablishmentOfSQLConnection,

@@ -113,7 +113,10 @@ func (s *Server) getRouterStatus() routerlink.Status {
 	status := routerlink.Status{Revision: routerlink.Revision, DefaultMaxStaleness: s.DefaultMaxStaleness(),
 		Forks: history.Forks, HeartbeatSilence: s.config.Publisher.GetHeartbeatSilence(),
 		SeedID: int64(history.SeededAt), SeedAge: snapshot.Now().Sub(history.SeededAt),
-		Point: routerlink.Point{History: history.History, Position: published.Position, StartTime: history.StartTime}}
+		Point: history.getPoint(published.Position), PastRuns: history.PastRuns}
+	if getLatest := s.config.Routers.GetLatest; getLatest != nil {
+		status.LatestTimeline = getLatest().Timeline
+	}
 	status.HasPrimaryTypeOIDs, status.AcceptsConditions = s.hasPrimaryTypeOIDs(), true
 	if published.StalenessKnown {
 		status.Staleness = &published.Staleness

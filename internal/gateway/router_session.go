@@ -125,43 +125,25 @@ func (s *session) waitForPoint(attach routerlink.Attach) error {
 	if seen.Position == 0 {
 		return nil
 	}
-	history := s.server.config.Routers.GetHistory()
-	err := history.CheckPosition(seen.History, seen.Position)
-	if err == nil && seen.History == history.History && snapshot.Now().Sub(history.SeededAt) < attach.SeenAge {
-		err = errors.New("the replica has been seeded since, and no other one proves that the primary was not restored")
-	}
 	status := publisher.GetStatus()
-	isFresh := status.StalenessKnown && status.Staleness <= DefaultMaxStaleness
-	// A fresh replica without a StartTime follows a relay of a release that reports none.
-	if err == nil && seen.History == history.History && seen.StartTime != 0 && (history.StartTime != 0 || !isFresh) {
-		if seen.StartTime > history.StartTime {
-			return &snapshot.RefusedError{Reason: "it has not learned of a restart of the primary that precedes what the session has read"}
-		} else if seen.StartTime < history.StartTime {
-			err = errors.New("the primary has restarted since, and no replica proves that it was not restored")
-		}
-	}
-	if err != nil {
-		// Only a replica that follows the present primary can tell a lost history from one that it has yet to learn.
-		if !isFresh || history.CheckTimeline(seen.History) != nil {
-			return &snapshot.RefusedError{Reason: "it is not known to have what the session has read: " + err.Error()}
-		}
-		return &pgwire.Error{Code: routerlink.CodeHistoryLost, Hint: "Connect again.",
-			Message: "terminating connection because the primary may have lost commits that the session has read: " + err.Error()}
-	}
-	if status.Position >= seen.Position {
-		return nil
+	if err := checkSeen(attach, status, s.server.config.Routers.GetHistory()); err != nil || status.Position >= seen.Position {
+		return err
 	}
 	return s.waitToAttach(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, MinPosition: seen.Position,
-		WaitTimeout: attach.WaitTimeout}, "position "+seen.Position.String()+", which the session has read or written")
+		WaitTimeout: attach.WaitTimeout}, attach.SeenAge, "position "+seen.Position.String()+", which the session has read or written")
 }
 
-// waitToAttach waits for a snapshot that has what description names.
-func (s *session) waitToAttach(requirement snapshot.FreshnessRequirement, description string) error {
+// waitToAttach waits for a snapshot that has what description names, which the primary has had age ago.
+func (s *session) waitToAttach(requirement snapshot.FreshnessRequirement, age time.Duration, description string) error {
+	// The primary has just been up, so heartbeats can resume however long they have been missing.
+	isRecentWrite := age < requirement.WaitTimeout
 	if s.rollbackBlock(); !s.readSettings() {
 		return errors.New("could not read the session's settings")
 	}
 	requirement.WaitTimeout = max(requirement.WaitTimeout, s.settings.requirement.WaitTimeout, minAttachWait)
-	s.skipFutileWait(&requirement)
+	if !isRecentWrite {
+		s.skipFutileWait(&requirement)
+	}
 	err := s.runWait(func(ctx context.Context) error { return s.server.config.Publisher.WaitForRequirement(ctx, requirement) })
 	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok &&
 		(refused.Cause == snapshot.CauseMinPosition || refused.Cause == snapshot.CauseStaleness) {
@@ -177,8 +159,7 @@ const minAttachWait = time.Second
 func (s *session) reportPosition() {
 	if lease := s.block.Load().getLease(); lease != nil && s.router.isActive() {
 		position := lease.Progress().Position
-		history := s.server.config.Routers.GetHistory()
-		s.clientOutput = routerlink.Point{History: history.History, Position: position, StartTime: history.StartTime}.AppendMessage(s.clientOutput)
+		s.clientOutput = s.server.config.Routers.GetHistory().getPoint(position).AppendMessage(s.clientOutput)
 	}
 }
 

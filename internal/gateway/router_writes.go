@@ -1,21 +1,16 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/gateway/statement"
-	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/snapshot"
 )
-
-// lineagePollInterval is the time between two checks of waitForLineage.
-const lineagePollInterval = 10 * time.Millisecond
 
 // primaryErrorCodes are the SQLSTATEs with which a replica refuses what the primary can do. Where one is the statement's own
 // error, the primary repeats it.
@@ -37,24 +32,6 @@ func (s *session) checkTransactionModes(next *statement.Statement) bool {
 		s.fail(pgwire.NewError(pgerrcode.ActiveSQLTransaction, "cannot make a transaction on a replica READ WRITE or SERIALIZABLE"))
 	}
 	return !s.hasError
-}
-
-// waitForLineage gives the replica time to learn of a restart or a failover of the primary, after which the session has written.
-func (s *session) waitForLineage(attach routerlink.Attach) error {
-	isBehind := func() bool {
-		history := s.server.config.Routers.GetHistory()
-		return history.CheckTimeline(attach.Seen.History) != nil ||
-			history.History == attach.Seen.History && history.StartTime != 0 && history.StartTime < attach.Seen.StartTime
-	}
-	if attach.WaitTimeout == 0 || !isBehind() {
-		return nil
-	}
-	s.rollbackBlock()
-	return s.runWait(func(ctx context.Context) error {
-		for deadline := time.Now().Add(attach.WaitTimeout); isBehind() && time.Now().Before(deadline) && notify.Sleep(ctx, lineagePollInterval); {
-		}
-		return context.Cause(ctx)
-	})
 }
 
 // awaitRoleWrite precedes a request that reads definitions or takes the transaction's snapshot. It fails the group unless the
@@ -85,7 +62,7 @@ func (s *session) waitForWrite(attach routerlink.Attach) error {
 	}
 	status, history := s.server.config.Publisher.GetStatus(), s.server.config.Routers.GetHistory()
 	requirement := snapshot.FreshnessRequirement{MaxStaleness: attach.WriteAge, WaitTimeout: attach.WaitTimeout}
-	if write := attach.Write; write.Position != 0 && write.History == history.History && write.StartTime == history.StartTime {
+	if write := attach.Write; write.Position != 0 && history.StartTime != 0 && write.GetRun().IsSame(history.GetRun()) {
 		if status.Position >= write.Position {
 			return nil
 		}
@@ -94,5 +71,5 @@ func (s *session) waitForWrite(attach routerlink.Attach) error {
 	if status.StalenessKnown && status.Staleness <= attach.WriteAge {
 		return nil
 	}
-	return s.waitToAttach(requirement, "the latest write of the session's role")
+	return s.waitToAttach(requirement, attach.WriteAge, "the latest write of the session's role")
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (n *node) newRouterConfig() gateway.RouterConfig {
-	return gateway.RouterConfig{TokenFile: n.config.RouterTokenFile, GetHistory: n.historyTracker.getHistory,
+	return gateway.RouterConfig{TokenFile: n.config.RouterTokenFile, GetHistory: n.historyTracker.getHistory, GetLatest: n.getLatestHistory,
 		GetLocalPassword: n.getLocalPassword, HasPrimaryTypeOIDs: n.hasPrimaryTypeOIDs}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/router/routing"
 )
@@ -35,6 +36,7 @@ type fleet struct {
 	lastID   routing.ReplicaID
 	// witnesses has the present and earlier stores of the replicas.
 	witnesses map[storeID]routing.Witness
+	histories routing.Histories
 	// discoveryError is set while no relay answers.
 	discoveryError error
 }
@@ -42,8 +44,7 @@ type fleet struct {
 type storeID struct {
 	replica routing.ReplicaID
 	seedID  int64
-	// startTime is the primary's.
-	startTime int64
+	run     change.Run
 }
 
 // recordWitness requires mutex.
@@ -69,13 +70,16 @@ type fleetView struct {
 	replicas   []*replica
 	states     routing.Fleet
 	isInOutage bool
+	// expected is that of routing.Histories. No replica on another history is serving.
+	expected change.History
 }
 
 // publish follows each change of the set or of a replica's health. It requires mutex.
 func (f *fleet) publish() {
-	view := &fleetView{replicas: slices.Clone(f.replicas), states: make(routing.Fleet, len(f.replicas))}
+	view := &fleetView{replicas: slices.Clone(f.replicas), states: make(routing.Fleet, len(f.replicas)), expected: f.histories.GetExpected()}
 	for index, r := range f.replicas {
 		view.states[index] = r.health.Replica
+		view.states[index].IsServing = r.health.IsServing && routing.CheckHistory(r.health.History, view.expected) == nil
 	}
 	previous := f.view.Load()
 	view.isInOutage = view.states.IsInOutage(previous != nil && previous.isInOutage)
@@ -111,7 +115,7 @@ func (s *server) discoverReplicas(ctx context.Context) error {
 	}
 	addReplicas(s.config.ReplicaAddresses)
 	for isRunning := len(s.config.RelayURLs) > 0; isRunning; isRunning = notify.Sleep(ctx, discoveryInterval) {
-		err := listReplicas(ctx, s.config.RelayURLs, addReplicas)
+		err := listReplicas(ctx, s.config.RelayURLs, s.fleet.noteRelayHistory, addReplicas)
 		if err != nil && ctx.Err() == nil {
 			s.failures.Warn(s.config.Logger, "no relay lists the replicas, so the known ones stay in use", err)
 		}
@@ -152,8 +156,8 @@ func (f *fleet) forgetReplica(r *replica) bool {
 }
 
 // listReplicas passes the gateway addresses of each relay's subscribers to add, also for the relays that follow it. It fails if
-// none answers.
-func listReplicas(ctx context.Context, relayURLs []string, add func(addresses []string)) error {
+// none answers. noteHistory receives the history of each of relayURLs.
+func listReplicas(ctx context.Context, relayURLs []string, noteHistory func(string, change.History), add func(addresses []string)) error {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -178,7 +182,9 @@ func listReplicas(ctx context.Context, relayURLs []string, add func(addresses []
 				lastErr = fmt.Errorf("--relay must be the --admin-listen address of a running relay: %w", err)
 				return
 			}
-			hasAnswer = true
+			if hasAnswer = true; slices.Contains(relayURLs, relayURL) {
+				noteHistory(relayURL, status.Latest)
+			}
 			relayHost, addresses := getURLHost(relayURL), []string(nil)
 			for _, subscriber := range status.Subscribers {
 				host, _, err := net.SplitHostPort(subscriber.GatewayAddress)

@@ -253,7 +253,7 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 	case e.connection.backend != nil:
 	case code == routerlink.CodeHistoryLost:
 		time.Sleep(terminationDelay) // The probes can trail a replica that has just learned of the primary's restart.
-		if lost.kind = routing.FaultHistory; e.session.routing.ConfirmRestart(e.session.server.fleet.listWitnesses()) {
+		if lost.kind = routing.FaultHistory; e.session.confirmRestart() {
 			lost.kind = routing.FaultExpired
 		}
 	case e.isAttaching && code == routerlink.CodeOtherHostRule:

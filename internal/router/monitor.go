@@ -74,6 +74,8 @@ type monitor struct {
 	replica      *replica
 	endAnswering context.CancelFunc
 	measuredAt   time.Time
+	// excludedAt is since when the replica has had another history than the router expects, or zero.
+	excludedAt time.Time
 }
 
 // monitorReplica returns when ctx ends or the replica is forgotten.
@@ -195,19 +197,25 @@ func (m *monitor) noteStatus(status routerlink.Status, sentAt time.Time, roundTr
 	elapsed := max(now.Sub(m.measuredAt), time.Nanosecond)
 	load, weight := float64(r.connections.takeActiveTime(now))/float64(elapsed), 1-math.Exp(-float64(elapsed)/float64(loadTimeConstant))
 	m.measuredAt = now
+	var followsFormerPrimary bool
 	m.updateHealth(func(h *health) {
 		h.IsServing, h.isAnswering, h.reason, h.knownAt = status.Reason == "", true, status.Reason, now
 		h.Previous, h.Point, h.RoundTrip, h.Load = h.Point, status.Point, roundTrip, h.Load+weight*(load-h.Load)
-		h.HeartbeatSilence, h.Forks = status.HeartbeatSilence, status.Forks
+		h.HeartbeatSilence = status.HeartbeatSilence
 		h.TypeOIDs = routing.TypeOIDs{IsPrimary: status.HasPrimaryTypeOIDs, Replica: r.id, SeedID: status.SeedID}
 		if h.Staleness, h.DefaultMaxStaleness = routing.UnknownStaleness, status.DefaultMaxStaleness; status.Staleness != nil {
 			h.Staleness = *status.Staleness
 		}
 		if h.SeededAt = now.Add(-status.SeedAge); h.IsServing && status.Staleness != nil {
-			witness := routing.Witness{Point: status.Point, SeededAt: h.SeededAt, FreshAt: sentAt.Add(-h.Staleness), Replica: r.id}
-			m.server.fleet.recordWitness(storeID{r.id, status.SeedID, status.StartTime}, witness)
+			witness := routing.Witness{Point: status.Point, Forks: status.Forks, PastRuns: status.PastRuns, SeededAt: h.SeededAt,
+				FreshAt: sentAt.Add(-h.Staleness)}
+			m.server.fleet.recordWitness(storeID{r.id, status.SeedID, status.GetRun()}, witness)
 		}
+		followsFormerPrimary = m.checkHistory(h, status.LatestTimeline, now)
 	})
+	if followsFormerPrimary {
+		r.connections.closeActive(selectAll)
+	}
 	if len(status.WaitingProcessIDs) > 0 {
 		r.connections.wakeActive(func(c *connection) bool {
 			isWaiting := slices.Contains(status.WaitingProcessIDs, c.key.ProcessID)

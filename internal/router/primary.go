@@ -8,7 +8,6 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/errorlog"
-	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/router/routing"
 )
@@ -55,20 +54,6 @@ func (p *primaryServer) newSession(role string) *primarySession {
 	session := &primarySession{roleWrites: writes.(*routing.RoleWrites), needsAttach: true}
 	session.loginWrite.point, session.loginWrite.at = session.roleWrites.GetLatest()
 	return session
-}
-
-// closeFormerPrimaries ends the connections to a server that the replicas no longer follow, which may be silent or still accept writes.
-func (s *server) closeFormerPrimaries(ctx context.Context) error {
-	connections := &s.primary.route.connections
-	for notify.Sleep(ctx, probeInterval) {
-		fleet := s.fleet.view.Load().states
-		isFormer := func(c *connection) bool { return fleet.CheckPrimary(c.backend.origin.History) != nil }
-		connections.closeIdle(isFormer)
-		connections.closeActive(isFormer)
-	}
-	connections.closeIdle(selectAll)
-	connections.closeActive(selectAll)
-	return nil
 }
 
 func (p *primaryServer) getStatus() *admin.PrimaryRouteStatus {

@@ -58,9 +58,9 @@ func (p *primaryServer) listHosts(dsn string) []primaryHost {
 }
 
 // openPrimaryConnection logs in as the role of the pool's clients, on the first host that is the primary. It prefers to return a server's error.
-func (s *session) openPrimaryConnection() (*connection, error) {
+func (s *session) openPrimaryConnection(deadline time.Time) (*connection, error) {
 	p := s.server.primary
-	ctx, cancel := context.WithTimeout(s.server.stopped, max(s.server.config.ConnectTimeout, minLoginTime))
+	ctx, cancel := context.WithTimeout(s.server.stopped, max(time.Until(deadline), minLoginTime))
 	defer cancel()
 	hosts := p.listHosts(s.server.config.PrimaryDSN)
 	c, index, errs := notify.RunStaggered(ctx, len(hosts), primary.ConnectStagger, func(ctx context.Context, index int) (*connection, error) {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"slipstream/internal/change"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/primary"
@@ -84,11 +83,8 @@ func (s *session) logInToBackend(c *connection, tlsConfig *tls.Config) error {
 	return s.identifyPrimary(c)
 }
 
-const identifySQL = `SELECT system_identifier, (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()),
-	('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int8,
-	(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::int8,
-	'pg_catalog.pg_current_wal_insert_lsn'::pg_catalog.regproc::pg_catalog.oid, pg_catalog.current_setting('max_connections')
-	FROM pg_catalog.pg_control_system()`
+const identifySQL = "SELECT " + primary.RunColumnsSQL + `,
+	'pg_catalog.pg_current_wal_insert_lsn'::pg_catalog.regproc::pg_catalog.oid, pg_catalog.current_setting('max_connections')`
 
 // identifyPrimary reads what stays constant while a backend lives, and checks that the replicas follow its server.
 func (s *session) identifyPrimary(c *connection) error {
@@ -96,22 +92,22 @@ func (s *session) identifyPrimary(c *connection) error {
 	if err != nil {
 		return err
 	}
-	var values [6]int64
-	for index := range values {
-		if len(rows) != 1 || len(rows[0]) != len(values) {
-			return pgwire.ErrMalformedMessage
-		}
-		if values[index], err = strconv.ParseInt(rows[0][index], 10, 64); err != nil {
-			return err
-		}
+	if len(rows) != 1 || len(rows[0]) != primary.RunColumnCount+2 {
+		return pgwire.ErrMalformedMessage
 	}
-	history := change.History{SystemID: uint64(values[0]), DatabaseOID: uint32(values[1]), Timeline: uint32(values[2])}
-	c.backend.origin, c.backend.positionFunction = routerlink.Point{History: history, StartTime: values[3]}, uint32(values[4])
-	if err := s.server.fleet.view.Load().states.CheckPrimary(history); err != nil {
+	run, runErr := primary.ParseRun(rows[0])
+	functionOID, functionErr := strconv.ParseUint(rows[0][primary.RunColumnCount], 10, 32)
+	maxConnections, limitErr := strconv.Atoi(rows[0][primary.RunColumnCount+1])
+	if err := errors.Join(runErr, functionErr, limitErr); err != nil {
+		return err
+	}
+	c.backend.origin = routerlink.Point{History: run.History, StartTime: run.StartTime, ResetTime: run.ResetTime}
+	c.backend.positionFunction = uint32(functionOID)
+	if err := s.server.fleet.admitPrimary(c.backend.host.address, run); err != nil {
 		return err
 	}
 	if config := &s.server.config; config.PrimaryPoolSize == 0 {
-		c.replica.connections.setLimit(max(int(values[5])/defaultPoolShare, config.FallbackLimit+1))
+		c.replica.connections.setLimit(max(maxConnections/defaultPoolShare, config.FallbackLimit+1))
 	}
 	return nil
 }

@@ -87,7 +87,8 @@ func (s *session) borrowPrimary() error {
 		switch {
 		case s.routing.IsBoundToPrimary():
 			return explainPrimaryLoss(err, false)
-		case errors.Is(err, routing.ErrHistoryLost):
+		// A session that stayed open without a proof could never write, and its application's pool would keep it.
+		case errors.Is(err, routing.ErrHistoryLost), errors.Is(err, routing.ErrHistoryUnknown) && isRequired && time.Now().After(deadline):
 			return &fault{kind: routing.FaultHistory,
 				cause: &pgwire.Error{Code: routerlink.CodeHistoryLost, Message: "terminating connection because " + err.Error(), Hint: "Connect again."}}
 		case s.server.stopped.Err() != nil:
@@ -125,7 +126,7 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 	}
 	c, fleet := p.held, &s.server.fleet
 	wasIdle := c.wasIdle
-	if err = fleet.view.Load().states.CheckPrimary(c.backend.origin.History); err == nil && !s.routing.HasUnexportedState() {
+	if err = fleet.view.Load().checkPrimary(c); err == nil && !s.routing.HasUnexportedState() {
 		err = s.restoreOnPrimary(c)
 	}
 	if err == nil {
@@ -141,7 +142,7 @@ func (s *session) preparePrimary(deadline time.Time) (err error) {
 		}
 		return err
 	}
-	if err = s.routing.CheckPrimaryHistory(c.backend.origin, fleet.view.Load().states, fleet.listWitnesses); err != nil {
+	if err = s.routing.CheckPrimaryHistory(c.backend.origin, fleet.view.Load().states, fleet.listWitnesses, time.Now()); err != nil {
 		s.releaseHeld()
 	}
 	return err
@@ -167,7 +168,7 @@ func (s *session) acquirePrimary(deadline time.Time) (*connection, error) {
 	if c != nil {
 		return c, nil
 	}
-	c, err := s.openPrimaryConnection()
+	c, err := s.openPrimaryConnection(deadline)
 	if err != nil {
 		connections.releaseSlot(s.pool)
 		return nil, err

@@ -13,11 +13,8 @@ import (
 
 func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	if s.routing.Seen.Position != 0 {
-		state := s.server.fleet.view.Load().states.Find(s.routing.Replica)
-		if state != nil && state.StartTime > s.routing.Seen.StartTime && s.routing.Seen.StartTime != 0 {
-			s.routing.ConfirmRestart(s.server.fleet.listWitnesses())
-		}
-		if state != nil && state.SeededAt.After(s.routing.SeenAt) {
+		s.confirmRestart()
+		if state := s.server.fleet.view.Load().states.Find(s.routing.Replica); state != nil && state.SeededAt.After(s.routing.SeenAt) {
 			s.routing.ConfirmSeen(s.server.fleet.listWitnesses())
 		}
 		attach.Seen, attach.SeenAge = s.routing.Seen, time.Since(s.routing.SeenAt)

@@ -116,7 +116,10 @@ type Status struct {
 	// Reason says why the replica serves no new transactions. It is empty if it does.
 	Reason string `json:"reason,omitempty"`
 	Point
-	Forks []change.Fork `json:"forks,omitempty"`
+	Forks    []change.Fork    `json:"forks,omitempty"`
+	PastRuns []change.PastRun `json:"past_runs,omitempty"`
+	// LatestTimeline can be one that the replica has yet to follow.
+	LatestTimeline uint32 `json:"latest_timeline,omitempty"`
 	// Staleness is nil while it is unknown.
 	Staleness           *time.Duration `json:"staleness,omitempty"`
 	DefaultMaxStaleness time.Duration  `json:"default_max_staleness"`
@@ -145,15 +148,22 @@ func AppendJSON(output []byte, messageType byte, value any) []byte {
 type Point struct {
 	History  change.History  `json:"history"`
 	Position change.Position `json:"position"`
-	// StartTime is that of the change.Lineage in which the replica has found Position, or zero.
+	// StartTime and ResetTime are those of the change.Run that has Position.
 	StartTime int64 `json:"start_time,omitempty"`
+	ResetTime int64 `json:"reset_time,omitempty"`
+}
+
+// GetRun returns the run that has Position.
+func (p Point) GetRun() change.Run {
+	return change.Run{History: p.History, StartTime: p.StartTime, ResetTime: p.ResetTime}
 }
 
 // AppendMessage appends TypePosition.
 func (p Point) AppendMessage(output []byte) []byte {
-	return finishMessage(p.appendFields(beginMessage(output, TypePosition)), len(output))
+	return finishMessage(binary.BigEndian.AppendUint64(p.appendFields(beginMessage(output, TypePosition)), uint64(p.ResetTime)), len(output))
 }
 
+// appendFields omits ResetTime, which ends each message so that release 4bb018a ignores it.
 func (p Point) appendFields(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(output, p.History.SystemID)
 	output = binary.BigEndian.AppendUint64(output, uint64(p.History.DatabaseOID)<<32|uint64(p.History.Timeline))
@@ -162,6 +172,14 @@ func (p Point) appendFields(output []byte) []byte {
 
 // ReadPoint reads the body of TypePosition.
 func ReadPoint(fields *pgwire.FieldReader) Point {
+	point := readPointFields(fields)
+	if len(fields.Rest) > 0 {
+		point.ResetTime = int64(readUint64(fields))
+	}
+	return point
+}
+
+func readPointFields(fields *pgwire.FieldReader) Point {
 	history := change.History{SystemID: readUint64(fields), DatabaseOID: uint32(fields.ReadInt32()), Timeline: uint32(fields.ReadInt32())}
 	return Point{History: history, Position: change.Position(readUint64(fields)), StartTime: int64(readUint64(fields))}
 }
@@ -204,15 +222,16 @@ func (a Attach) appendAs(output []byte, messageType byte) []byte {
 	if a.Interruption != nil {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
 	}
-	if a.WriteAge != 0 || a.WaitTimeout != 0 || a.Write != (Point{}) {
-		message = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.Write.appendFields(message), uint64(a.WriteAge)), uint64(a.WaitTimeout))
+	message = a.Write.appendFields(message)
+	for _, value := range []int64{int64(a.WriteAge), int64(a.WaitTimeout), a.Seen.ResetTime, a.Write.ResetTime} {
+		message = binary.BigEndian.AppendUint64(message, uint64(value))
 	}
 	return finishMessage(message, len(output))
 }
 
 // ReadAttach reads the body of TypeAttach.
 func ReadAttach(fields *pgwire.FieldReader) Attach {
-	attach := Attach{Seen: ReadPoint(fields), SeenAge: time.Duration(readUint64(fields))}
+	attach := Attach{Seen: readPointFields(fields), SeenAge: time.Duration(readUint64(fields))}
 	var address [16]byte
 	copy(address[:], fields.ReadBytes(len(address)))
 	attach.Client = netip.AddrPortFrom(netip.AddrFrom16(address).Unmap(), uint16(fields.ReadUint16()))
@@ -221,7 +240,10 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}
 	}
 	if len(fields.Rest) > 0 {
-		attach.Write, attach.WriteAge, attach.WaitTimeout = ReadPoint(fields), time.Duration(readUint64(fields)), time.Duration(readUint64(fields))
+		attach.Write, attach.WriteAge, attach.WaitTimeout = readPointFields(fields), time.Duration(readUint64(fields)), time.Duration(readUint64(fields))
+	}
+	if len(fields.Rest) > 0 {
+		attach.Seen.ResetTime, attach.Write.ResetTime = int64(readUint64(fields)), int64(readUint64(fields))
 	}
 	return attach
 }

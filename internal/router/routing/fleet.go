@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"slipstream/internal/change"
 	"slipstream/internal/pgwire/routerlink"
 )
 
@@ -29,7 +28,6 @@ type Replica struct {
 	// IsServing is set if it answers probes and accepts transactions.
 	IsServing bool
 	routerlink.Point
-	Forks []change.Fork
 	// Previous is the Point of the probe before the latest one.
 	Previous                       routerlink.Point
 	Staleness, DefaultMaxStaleness time.Duration

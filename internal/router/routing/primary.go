@@ -1,13 +1,10 @@
 package routing
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire/routerlink"
 )
@@ -146,6 +143,9 @@ func (s *Session) NoteSentToPrimary() {
 
 // NotePrimaryPoint records a position of the primary that follows all the session's spans there. CheckPrimaryHistory has passed.
 func (s *Session) NotePrimaryPoint(point routerlink.Point, now time.Time) {
+	if point.StartTime == s.Seen.StartTime { // The statistics can have been reset since the backend's login.
+		point.ResetTime = max(point.ResetTime, s.Seen.ResetTime)
+	}
 	s.Seen, s.SeenAt, s.seenOn = point, now, 0
 }
 
@@ -195,58 +195,4 @@ func (s *Session) decideOnPrimary(fault Fault, attempt Attempt, now time.Time) A
 	defer s.Primary.mutex.Unlock()
 	s.Primary.unreachableUntil = now.Add(unreachableTime)
 	return ActionReplay
-}
-
-// CheckPrimary returns an error unless a writable server on history can be the primary that the replicas follow.
-func (f Fleet) CheckPrimary(history change.History) error {
-	var err error
-	isFollowed := false
-	for _, r := range f {
-		switch known := r.History; {
-		case known.SystemID == 0:
-		case known.SystemID != history.SystemID || known.DatabaseOID != history.DatabaseOID:
-			err = errors.New("the replicas follow another server or database")
-		case known.Timeline > history.Timeline:
-			return fmt.Errorf("it is on timeline %d, but a promotion has started timeline %d", history.Timeline, known.Timeline)
-		case known.Timeline == history.Timeline:
-			isFollowed = true
-		case r.IsServing && r.HeartbeatSilence <= outageSilence:
-			err = fmt.Errorf("it is on timeline %d, but the replicas follow a running primary on timeline %d", history.Timeline, known.Timeline)
-		}
-	}
-	if isFollowed {
-		return nil
-	}
-	return err
-}
-
-// Errors of CheckPrimaryHistory.
-var (
-	ErrHistoryUnknown = errors.New("no replica has yet confirmed that the primary has kept what the session has read or written")
-	ErrHistoryLost    = errors.New("the primary may have lost commits that the session has read or written")
-)
-
-// CheckPrimaryHistory returns nil if the primary, whose History and StartTime are those of point, has all that the session has seen.
-func (s *Session) CheckPrimaryHistory(point routerlink.Point, fleet Fleet, listWitnesses func() []Witness) error {
-	if s.Seen.Position == 0 {
-		return nil
-	}
-	isSameHistory := s.Seen.History == point.History
-	if isSameHistory && s.Seen.StartTime != 0 && s.Seen.StartTime != point.StartTime {
-		s.ConfirmRestart(listWitnesses())
-	}
-	if isSameHistory && (s.Seen.StartTime == 0 || s.Seen.StartTime == point.StartTime) {
-		return nil
-	}
-	err := ErrHistoryUnknown
-	for _, r := range fleet {
-		switch {
-		case r.History != point.History || r.StartTime != point.StartTime && r.StartTime != 0:
-		case !isSameHistory && (change.Lineage{History: r.History, Forks: r.Forks}).CheckPosition(s.Seen.History, s.Seen.Position) == nil:
-			return nil
-		case r.IsServing && r.Staleness <= outageSilence:
-			err = ErrHistoryLost
-		}
-	}
-	return err
 }

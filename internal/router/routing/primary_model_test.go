@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -70,40 +69,6 @@ func (m *model) runOnPrimary() bool {
 
 func newPoint(timeline uint32, position change.Position, startTime int64) routerlink.Point {
 	return routerlink.Point{History: change.History{SystemID: 1, Timeline: timeline}, Position: position, StartTime: startTime}
-}
-
-func TestPrimaryMustHaveWhatTheSessionHasSeen(t *testing.T) {
-	for name, test := range map[string]struct {
-		primary, replica routerlink.Point
-		expected         error
-	}{
-		"the same run":                         {newPoint(1, 0, 7), newPoint(1, 50, 7), nil},
-		"a restart of which no replica knows":  {newPoint(1, 0, 8), newPoint(1, 50, 7), ErrHistoryUnknown},
-		"a restart that no witness bridges":    {newPoint(1, 0, 8), newPoint(1, 500, 8), ErrHistoryLost},
-		"a failover of which no replica knows": {newPoint(2, 0, 8), newPoint(1, 500, 7), ErrHistoryUnknown},
-		"a failover after the position":        {newPoint(2, 0, 8), newPoint(2, 100, 8), nil},
-		"a failover before the position":       {newPoint(2, 0, 8), newPoint(2, 99, 8), ErrHistoryLost},
-	} {
-		session := Session{Seen: newPoint(1, 100, 7)}
-		fleet := Fleet{{IsServing: true, Point: test.replica, Forks: []change.Fork{{Timeline: 1, Position: test.replica.Position}}}}
-		if err := session.CheckPrimaryHistory(test.primary, fleet, func() []Witness { return nil }); !errors.Is(err, test.expected) {
-			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
-		}
-	}
-}
-
-func TestOnlyTheFollowedPrimaryIsUsed(t *testing.T) {
-	fleet := Fleet{{IsServing: true, Point: newPoint(2, 1, 0)}}
-	for history, isExpected := range map[change.History]bool{
-		{SystemID: 1, Timeline: 1}: false, {SystemID: 1, Timeline: 2}: true, {SystemID: 1, Timeline: 3}: false, {SystemID: 2, Timeline: 2}: false,
-	} {
-		if err := fleet.CheckPrimary(history); (err == nil) != isExpected {
-			t.Errorf("%+v: got %v", history, err)
-		}
-	}
-	if fleet[0].HeartbeatSilence = time.Minute; fleet.CheckPrimary(change.History{SystemID: 1, Timeline: 3}) != nil {
-		t.Error("a promoted standby is refused although the former primary is silent")
-	}
 }
 
 func TestRoleWritesCoverCommitsWithoutAPosition(t *testing.T) {

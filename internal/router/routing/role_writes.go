@@ -25,7 +25,8 @@ func (w *RoleWrites) NoteCommit(point routerlink.Point, readAt, now time.Time) {
 		now = w.latestAt.Add(time.Nanosecond) // GetLatest has to change.
 	}
 	w.latestAt = now
-	order := cmp.Or(cmp.Compare(point.History.Timeline, w.point.History.Timeline), cmp.Compare(point.StartTime, w.point.StartTime))
+	order := cmp.Or(cmp.Compare(point.History.Timeline, w.point.History.Timeline), cmp.Compare(point.StartTime, w.point.StartTime),
+		cmp.Compare(point.ResetTime, w.point.ResetTime))
 	if point.Position == 0 || order < 0 {
 		w.unlocatedAt = now
 		return

@@ -183,6 +183,9 @@ func (s *Session) NoteDelivery(delivery Delivery, now time.Time) {
 		if point.Position = max(point.Position, s.Seen.Position); point.StartTime == 0 && point.History == s.Seen.History {
 			point.StartTime = s.Seen.StartTime
 		}
+		if point.ResetTime == 0 && point.StartTime == s.Seen.StartTime {
+			point.ResetTime = s.Seen.ResetTime
+		}
 		s.Seen, s.SeenAt, s.seenOn = point, now, s.Replica
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/pgwire/routerlink"
 )
 
@@ -11,11 +12,12 @@ import (
 //
 // A primary that is restored from a disk copy keeps its timeline, and uses the positions of lost commits again. A store with such a commit
 // is never fresh again, and one that is seeded later cannot tell. So a replica accepts only a session whose SeenAt follows its seed.
-// Nor can one that was behind the copy tell, so it also requires that Seen has its own StartTime.
+// Nor can one that was behind the copy tell, so it also requires that Seen is of its own run, or of one of its PastRuns.
 type Witness struct {
 	routerlink.Point
+	Forks             []change.Fork
+	PastRuns          []change.PastRun
 	SeededAt, FreshAt time.Time
-	Replica           ReplicaID
 }
 
 // ConfirmSeen advances SeenAt as far as witnesses prove that the primary has kept Seen.
@@ -30,19 +32,33 @@ func (s *Session) ConfirmSeen(witnesses []Witness) {
 	}
 }
 
-// ConfirmRestart advances Seen.StartTime if a store that had Seen has followed the primary through a restart without a seed.
-func (s *Session) ConfirmRestart(witnesses []Witness) (hasAdvanced bool) {
-	seen := s.Seen
-	for _, later := range witnesses {
-		if seen.StartTime == 0 || later.History != seen.History || later.StartTime <= s.Seen.StartTime {
-			continue
+// contains reports whether the witness's run has the commits of run through position.
+func (w *Witness) contains(run change.Run, position change.Position) bool {
+	lineage := change.Lineage{History: w.History, Forks: w.Forks, StartTime: w.StartTime, ResetTime: w.ResetTime, PastRuns: w.PastRuns}
+	return lineage.CheckRun(run, position) == nil
+}
+
+// confirmRun moves Seen to target if a chain of witnesses proves that this run has kept it.
+func (s *Session) confirmRun(target change.Run, witnesses []Witness, now time.Time) bool {
+	for reached := []change.Run{s.Seen.GetRun()}; len(reached) > 0; reached = reached[1:] {
+		run := reached[0]
+		if run.IsSame(target) {
+			s.Seen.History, s.Seen.StartTime, s.Seen.ResetTime, s.SeenAt = target.History, target.StartTime, target.ResetTime, now
+			return true
 		}
-		if later.Replica == s.seenOn && later.SeededAt.Before(s.SeenAt) || slices.ContainsFunc(witnesses, func(earlier Witness) bool {
-			return earlier.Replica == later.Replica && earlier.History == seen.History && earlier.StartTime == seen.StartTime &&
-				earlier.Position >= seen.Position && later.SeededAt.Before(earlier.FreshAt)
-		}) {
-			s.Seen.StartTime = later.StartTime
-		}
+		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(w Witness) bool {
+			isReached := w.StartTime != 0 && w.contains(run, s.Seen.Position)
+			if isReached {
+				reached = append(reached, w.GetRun())
+			}
+			return isReached
+		})
 	}
-	return s.Seen != seen
+	return false
+}
+
+// ConfirmRestart moves Seen to the run of the session's replica, if that is a later one and other stores prove that it has kept Seen.
+func (s *Session) ConfirmRestart(fleet Fleet, listWitnesses func() []Witness, now time.Time) (hasAdvanced bool) {
+	r := fleet.Find(s.Replica)
+	return r != nil && s.Seen.Position != 0 && !s.Seen.GetRun().IsSame(r.GetRun()) && s.confirmRun(r.GetRun(), listWitnesses(), now)
 }
