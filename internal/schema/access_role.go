@@ -205,11 +205,12 @@ func (r *reconciler) setRoleAttributes(ctx context.Context, roles []*object) err
 	var batch pgx.Batch
 	for _, role := range roles {
 		role.setFailure(choose(role.PasswordUnreadable && role.Login, "its password is unknown, because Slipstream's role on the primary cannot read pg_authid", ""))
+		password := choose(role.PasswordUnreadable, "", role.Password) // An earlier one can have been changed since.
 		batch.Queue(`
 			UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
 				rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
 			role.storeOID, getStoreRoleName(role.OID, &role.Definition), role.Login && !hasInvalidBytes(role.Name), role.Inherit || role.Superuser,
-			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
+			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, password)
 	}
 	return r.conn.SendBatch(ctx, &batch).Close()
 }

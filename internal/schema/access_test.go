@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,18 @@ import (
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
+
+func TestPasswordThatBecomesUnreadableIsRemoved(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE ROLE alice LOGIN PASSWORD 'one'")
+	payload := fmt.Sprintf(`{"version": 1, "xid": "1", "snapshot": "1:1:", "entries": [{"mode": "patch", "class": "role", "oid": %d, "definition": {"passwordUnreadable": true}}]}`,
+		pgtest.QueryValue[uint32](t, p.primary, "SELECT 'alice'::regrole::oid"))
+	p.exec("INSERT INTO slipstream.schema_change VALUES (0, " + sqltext.QuoteLiteral(payload) + "); DELETE FROM slipstream.schema_change")
+	p.must(p.replayLog())
+	if pgtest.QueryValue[bool](t, p.store, "SELECT rolpassword IS NOT NULL FROM pg_authid WHERE rolname = 'alice'") {
+		t.Error("the store keeps a password whose changes it can no longer learn")
+	}
+}
 
 func TestRolesFollowThePrimary(t *testing.T) {
 	t.Parallel()

@@ -29,6 +29,18 @@ EXCEPTION WHEN insufficient_privilege THEN
     RETURN NULL;
 END $$;
 
+-- A reload that rejects postgresql.conf keeps pg_conf_load_time, but still loads pg_hba.conf. While that file would be
+-- rejected, this is the version of an edited pg_hba.conf, which has to count as loaded. Otherwise it is empty.
+CREATE OR REPLACE FUNCTION slipstream.get_untimed_host_file_version() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT coalesce(slipstream.is_edited_since_load(current_setting('hba_file')), false) THEN
+        RETURN '';
+    END IF;
+    RETURN coalesce((SELECT ' ' || slipstream.get_host_file_version() FROM pg_file_settings HAVING count(error) > 0 AND NOT bool_or(applied)), '');
+EXCEPTION WHEN insufficient_privilege OR character_not_in_repertoire THEN
+    RETURN '';
+END $$;
+
 -- The server's values of those of names that no loaded library defines, and that neither the role nor the database sets.
 -- An empty value also stands for a parameter that the server does not have.
 CREATE OR REPLACE FUNCTION slipstream.read_custom_settings(names text[]) RETURNS TABLE (key text, value text) LANGUAGE sql AS $$
@@ -228,7 +240,7 @@ BEGIN
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
         FROM pg_database d WHERE datname = current_database())
     || coalesce((SELECT jsonb_build_object('hostFileVersion', slipstream.get_host_file_version(),
-        'hostRulesLoadTime', extract(epoch FROM loaded_at)::text,
+        'hostRulesLoadTime', extract(epoch FROM loaded_at)::text || slipstream.get_untimed_host_file_version(),
         'serverSettings', ARRAY(SELECT jsonb_build_object('name', key, 'value', value) FROM jsonb_each(settings))) FROM slipstream.server_configuration), '{}');
 END $$;
 

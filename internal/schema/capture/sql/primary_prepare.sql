@@ -51,12 +51,16 @@ BEGIN
     END IF;
     IF alteration IS NULL THEN
         -- A user's event trigger can have made these changes while an earlier release created the objects.
+        -- Another superuser that owns them can be a former role of the relays, which is about to lose its privileges.
         FOR statement IN
-            SELECT format('ALTER %s OWNER TO CURRENT_USER', object) FROM (
+            (SELECT format('ALTER %s OWNER TO CURRENT_USER', object) FROM (
                 SELECT 'TABLE ' || oid::regclass, relowner FROM pg_class WHERE oid IN (SELECT to_regclass(unnest('{/* installed tables */}'::text[])))
                 UNION ALL SELECT 'FUNCTION ' || oid::regprocedure, proowner FROM pg_proc
-                    WHERE pronamespace = to_regnamespace('slipstream') AND proname = ANY ('{/* installed functions */}')) o(object, owner_oid)
-                WHERE owner_oid IN (SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user)
+                    WHERE pronamespace = to_regnamespace('slipstream') AND proname = ANY ('{/* installed functions */}')
+                UNION ALL SELECT 'SCHEMA slipstream', nspowner FROM pg_namespace WHERE nspname = 'slipstream') o(object, owner_oid)
+                WHERE owner_oid IN (SELECT oid FROM pg_roles WHERE (NOT rolsuper OR current_setting('is_superuser')::boolean) AND rolname <> current_user)
+                -- The event triggers recognize this script's ALTER TABLE only if their functions are this role's.
+                ORDER BY starts_with(object, 'TABLE '))
             UNION ALL SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
                 WHERE tgrelid IN (SELECT to_regclass(unnest('{/* installed tables */}'::text[]))) AND NOT tgisinternal
                   AND pronamespace <> to_regnamespace('slipstream') AND tgname <> 'repack_trigger'
