@@ -63,7 +63,6 @@ const (
 	// altersTrace is set if it names a parameter of traceDefaults, and lowersMessageLevel if a function sends the trace to the client.
 	altersTrace
 	lowersMessageLevel
-	namesWrite
 	// namesMissingLocale is set if it has the name of a kindLocale, and looksUpCollation if it has COLLATE while one exists.
 	namesMissingLocale
 	looksUpCollation
@@ -76,7 +75,7 @@ const (
 
 	// handlerEffects matter only through checkHandlers and the trace.
 	handlerEffects = catchesErrors | usesMissingName | callsDeniedFunction | needsSuperuser | namesSuperuserParameter |
-		runsAsSuperuser | altersTrace | lowersMessageLevel | namesWrite | localeEffects
+		runsAsSuperuser | altersTrace | lowersMessageLevel | localeEffects
 	localeEffects = namesMissingLocale | looksUpCollation
 )
 
@@ -114,9 +113,6 @@ var builtinEffects = makeEffectIndex(map[statementEffects]string{
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	readsSessionValue: `current_setting show pg_settings current_user current_role session_user user pg_has_role
 		pg_stat_activity pg_stat_get_activity ` + sessionValueWord,
-	namesWrite: `insert update delete merge truncate copy create alter drop grant revoke refresh analyze notify share nextval setval
-		currval lastval txid_current pg_current_xact_id analyse comment label reindex cluster reassign import listen pg_notify
-		pg_logical_emit_message lo_create lo_creat lo_from_bytea lo_import lo_open lo_put lo_unlink`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
 	readsSequence:       "pg_sequences pg_sequence_last_value pg_get_sequence_data " + distinctSequenceWord,

@@ -241,6 +241,12 @@ func isPendingDetachWarning(body []byte) bool {
 	return string(routine) == "find_inheritance_children_extended"
 }
 
+// writePlanningRoutines fail for a valid INSERT before the read-only check, because the store lacks what only writes need:
+// the dependency of an identity's sequence, and the indexes that arbitrate ON CONFLICT.
+var writePlanningRoutines = []string{"getIdentitySequence", "infer_arbiter_indexes"}
+
+var errUnplannedWrite = pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot execute INSERT in a read-only transaction on a replica")
+
 // relayError sends the client the first error of its group, or a clearer one in its place.
 func (s *session) relayError(pending *request, prefix []byte, size int) {
 	body := prefix[pgwire.HeaderSize:]
@@ -293,6 +299,9 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	if string(constraint) == guardConstraint && !s.hasError {
 		s.noteGuardConflict(string(code))
+	}
+	if routine, _ := pgwire.FindErrorField(body, 'R'); slices.Contains(writePlanningRoutines, string(routine)) {
+		s.fail(errUnplannedWrite)
 	}
 	s.checkPrivilegeError(string(code))
 	if pending.requirements != nil && string(constraint) != guardConstraint && !s.hasError {

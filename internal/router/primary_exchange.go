@@ -51,6 +51,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 	if isLatest && span.responses.isVerifying() || span.isSkipping && end == endReady && !isExtended {
 		return &fault{kind: routing.FaultMismatch, cause: errMismatch}
 	}
+	request = s.keepOneSnapshot(s.refuseAddressReads(request))
 	s.noteEffects(request)
 	s.routing.NoteSentToPrimary()
 	c.backend.needsPosition, s.primary.needsAttach = c.backend.needsPosition || !span.readsNoData, true
@@ -105,7 +106,9 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 			}
 			return errors.Join(stopCopy(), e.finishPrimaryGroup(message[len(message)-1]))
 		case 'E':
-			span.isSkipping = isExtended
+			if span.isSkipping = isExtended; e.pendingSize == 0 {
+				message = explainAddressRefusal(message)
+			}
 		case 'A':
 			span.hasCommit = true
 		case 'C':

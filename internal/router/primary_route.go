@@ -21,6 +21,9 @@ func (s *session) routeRequest() error {
 		found := s.classifyRequests(s.span.getRequest(len(s.span.requests) - 1))
 		s.span.readsNoData = found.Target == statement.TargetReplica && !found.NeedsSnapshot && len(s.span.requests) == 1 &&
 			s.span.requests[0].end == endReady
+		if p := s.primary; found.ResetsSession && (p.held != nil || p.last != nil) { // That backend has the session's values of currval.
+			found.Target = max(found.Target, statement.TargetCatalog)
+		}
 		if found.NeedsSnapshot && found.UsesDefaultIsolation && s.isSerializableByDefault() {
 			found.Target = statement.TargetPrimary
 		}
@@ -105,7 +108,7 @@ func (s *session) classifyRequests(messages []byte) (found statement.Routing) {
 	for _, name := range found.StatementNames {
 		addStatement(truncateName(name), true)
 	}
-	if found.ResetsSession && (p.held != nil || p.last != nil) || s.state.settings == p.refusedSettings {
+	if s.state.settings == p.refusedSettings {
 		found.Target = statement.TargetPrimary
 	}
 	return found

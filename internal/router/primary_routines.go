@@ -16,8 +16,6 @@ type routineEffects struct {
 	version string
 	// customNames are the custom parameters that they assign or read.
 	customNames []string
-	// writingNames has the routines whose source shows a write, and their callers. A call needs no replica to refuse it.
-	writingNames map[string]bool
 	// hiddenStates has what a use of each definition can leave in a backend, also through other definitions.
 	hiddenStates map[definitionName]statement.HiddenState
 }
@@ -50,11 +48,11 @@ var (
 	// listDefinitionsSQL returns rows of a definitionName, a source and a tree. It deparses nothing, which would wait for the locks of tables.
 	// It omits Slipstream's own routines, which assign settings only for their transaction.
 	listDefinitionsSQL = `SELECT ` + formatHex("proname") + `, true, ` + formatHex("CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END") + `,
-		` + formatHex("CASE WHEN "+hasEffectsSQL+" THEN tree END") + `, provolatile = 'v' AND prorettype NOT IN (2279, 3838)
+		` + formatHex("CASE WHEN "+hasEffectsSQL+" THEN tree END") + `
 	FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace,
 		pg_catalog.concat(prosqlbody, proargdefaults) tree
 	WHERE p.oid >= 16384 AND nspname <> 'slipstream'
-	UNION ALL SELECT ` + formatHex("name") + `, false, '', ` + formatHex("tree") + `, false FROM ` + relationPartsSQL + ` WHERE ` + hasEffectsSQL
+	UNION ALL SELECT ` + formatHex("name") + `, false, '', ` + formatHex("tree") + ` FROM ` + relationPartsSQL + ` WHERE ` + hasEffectsSQL
 	// listDependenciesSQL returns rows of two definitionName, of which the first uses the second. 1255 is pg_proc, and 1259 pg_class.
 	listDependenciesSQL = `SELECT DISTINCT ` + formatHex("dependent.name") + `, dependent.catalog = 1255,
 		` + formatHex("coalesce(proname, relname)") + `, refclassid = 1255
@@ -84,7 +82,6 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 	}
 	routines := &routineEffects{version: version, hiddenStates: map[definitionName]statement.HiddenState{}}
 	var all statement.SessionEffects
-	var writers []definitionName
 	dependents := map[definitionName][]definitionName{}
 	for _, row := range rows {
 		defined := readDefinitionName(row)
@@ -103,16 +100,8 @@ func (s *session) readRoutines(c *connection, version string) (*routineEffects, 
 		if hidden := effects.HiddenState | statement.GetHiddenState(defined.name); hidden != 0 {
 			routines.hiddenStates[defined] |= hidden
 		}
-		if effects.MayWrite && row[4] == "t" {
-			writers = append(writers, defined)
-		}
 		for used := range listUsedDefinitions(&effects) {
 			dependents[used] = append(dependents[used], defined)
-		}
-	}
-	for routines.writingNames = map[string]bool{}; len(writers) > 0; writers = writers[1:] {
-		if writer := writers[0]; !routines.writingNames[writer.name] {
-			routines.writingNames[writer.name], writers = true, append(writers, dependents[writer]...)
 		}
 	}
 	routines.customNames = slices.Collect(maps.Keys(all.ReadNames))

@@ -14,7 +14,7 @@ type shortcuts struct {
 	point routerlink.Point
 	// writingCalls go to the primary at once, so they need no replica to refuse them, and wait for none.
 	writingCalls map[statement.Reference]bool
-	// addressReaders has the names that reach inet_client_addr.
+	// addressReaders has the names that reach inet_client_addr, including its own.
 	addressReaders allowlist.Table
 }
 

@@ -127,6 +127,8 @@ func TestReplicaAllowlist(t *testing.T) {
 		namedTest{"changed definitions", testAllowlistFollowsDefinitions},
 		namedTest{"row locations", testRowLocations},
 		namedTest{"origins of columns", testColumnOrigins},
+		namedTest{"client addresses", testClientAddressOnPrimary},
+		namedTest{"writes that the store cannot plan", testUnplannedWrites},
 		namedTest{"local errors", testLocalErrorsAreRepeated},
 		namedTest{"large parameters", testLargeBindMovesToPrimary},
 	)
@@ -192,6 +194,44 @@ func testColumnOrigins(t *testing.T, f *fleet) {
 	f.ExecPrimary(t, "ALTER TABLE customer ADD removed int, ADD added int; ALTER TABLE customer DROP removed")
 	f.WaitUntilCaughtUp(t)
 	compareOrigins()
+}
+
+func testClientAddressOnPrimary(t *testing.T, f *fleet) {
+	const read = "SELECT note FROM by_host"
+	f.ExecPrimary(t, `CREATE TABLE by_host (address inet PRIMARY KEY, note text); ALTER TABLE by_host ENABLE ROW LEVEL SECURITY;
+		INSERT INTO by_host VALUES ('127.0.0.1', 'router'), ('127.0.0.3', 'client');
+		CREATE FUNCTION get_address() RETURNS inet LANGUAGE sql STABLE AS 'SELECT inet_client_addr()';
+		CREATE POLICY own ON by_host USING (address = get_address()); ALTER TABLE by_host FORCE ROW LEVEL SECURITY, OWNER TO app`)
+	f.WaitUntilCaughtUp(t)
+	c := f.connectFrom(t, 3)
+	c.expect(read, "client I")
+	c.expect("BEGIN READ ONLY; "+read+"; COMMIT", "client I")
+	c.prepare("read", read)
+	pgtest.WaitUntil(t, "the router knows the policy", func() bool { return c.query(read+", pg_am LIMIT 1") == "!0A000 I" })
+	for _, sql := range []string{read, "EXECUTE read", "DELETE FROM by_host", "DO 'BEGIN PERFORM FROM by_host; END'", "SELECT get_address()"} {
+		if c.expect("BEGIN; SELECT 1; "+sql, "1 !0A000 E"); !strings.Contains(c.lastError, "inet_client_addr") {
+			t.Errorf("%s: the error is %q", sql, c.lastError)
+		}
+		c.expect("ROLLBACK", "I")
+	}
+	c.expect("BEGIN", "T")
+	c.expectExecution("read", "!0A000 E")
+	c.expect("ROLLBACK", "I")
+	c.expectPipeline("!0A000 I", "UPDATE counter SET value = 0", read)
+	c.expect("ALTER TABLE by_host ADD added int; UPDATE counter SET value = 0", "I")
+	f.connect(t).expect(onPrimary(read), "router I")
+}
+
+func testUnplannedWrites(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.expect(`CREATE FUNCTION add_purchase() RETURNS int LANGUAGE sql AS
+		'INSERT INTO purchase VALUES (2) ON CONFLICT (id) DO NOTHING RETURNING id'`, "I")
+	for _, call := range []string{"SELECT add_customer()", "SELECT add_purchase()"} {
+		c.expect("BEGIN READ ONLY", "T")
+		c.expect(call, "!25006 E")
+		c.expect("ROLLBACK", "I")
+	}
+	c.expect("SELECT add_purchase()", "2 I")
 }
 
 func testLocalErrorsAreRepeated(t *testing.T, f *fleet) {

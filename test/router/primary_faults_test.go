@@ -58,6 +58,9 @@ func TestRoleWritesAndFallback(t *testing.T) {
 	f.waitForRoute(t, 0, admin.RouteStale)
 	first, second := f.connect(t, "user=other"), f.connect(t, "user=other")
 	first.expect("BEGIN READ ONLY; "+read, "f 21 T")
+	f.ExecPrimary(t, "UPDATE counter SET value = 22")
+	first.expect(read, "f 21 T") // It has one snapshot, as on a replica.
+	f.ExecPrimary(t, "UPDATE counter SET value = 21")
 	second.expect(read, "!72000 I")
 	first.expect("COMMIT", "I")
 	second.expect(read, "f 21 I")

@@ -11,7 +11,7 @@ import (
 )
 
 // portableFunctions are the built-in functions that are not IMMUTABLE, but depend only on their arguments, replicated data,
-// the session's settings and role, the time or chance. The functions of built-in operators and casts are portable too.
+// the session's settings, role and connection, the time or chance. The functions of built-in operators and casts are portable too.
 // Pools call pg_advisory_unlock_all at each release, and a session that holds such a lock is pinned to the primary anyway.
 // statement.ListReferences checks the arguments of current_setting and of the functions for privileges.
 var portableFunctions = strings.Fields(`
@@ -28,7 +28,7 @@ var portableFunctions = strings.Fields(`
 	jsonb_path_exists_tz jsonb_path_match_tz jsonb_path_query_tz jsonb_path_query_array_tz jsonb_path_query_first_tz
 	to_tsvector json_to_tsvector jsonb_to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_headline get_current_ts_config
 	current_setting set_config current_database current_schema current_schemas current_user session_user system_user getpgusername
-	getdatabaseencoding pg_client_encoding inet_client_addr inet_client_port
+	getdatabaseencoding pg_client_encoding inet_client_addr inet_client_port inet_server_addr inet_server_port
 	pg_has_role has_any_column_privilege has_column_privilege has_database_privilege has_function_privilege has_schema_privilege
 	has_sequence_privilege has_table_privilege has_type_privilege row_security_active pg_advisory_unlock_all`)
 

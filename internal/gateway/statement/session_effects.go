@@ -21,8 +21,6 @@ const (
 
 var (
 	settingNamePattern = regexp.MustCompile(`^[a-z_][a-z0-9_$]{0,62}(\.[a-z0-9_$]{1,63})*$`)
-	// writePattern matches the keyword of a command that writes, or a string that starts with one.
-	writePattern = regexp.MustCompile(`(?i)^(?:e?'|\$\w*\$)?\s*(?:insert|update|delete|merge|truncate|create|alter|drop|refresh|analyze|notify)(?:\s|$)`)
 	// hiddenStateFunctions leave state in a backend that no catalog shows.
 	hiddenStateFunctions = map[string]HiddenState{"setseed": HiddenSeed, "dblink_connect": HiddenLink, "dblink_connect_u": HiddenLink,
 		"dblink_open": HiddenLink}
@@ -88,8 +86,6 @@ type SessionEffects struct {
 	// Calls has the lower-case identifiers that precede a parenthesis, and Identifiers all of them. HasUnknownIdentifiers is set if there are more.
 	Calls, Identifiers    map[string]bool
 	HasUnknownIdentifiers bool
-	// MayWrite is set by the keyword of a command that writes, in code or at the start of one of its strings.
-	MayWrite bool
 	// HasCopy is set by COPY.
 	HasCopy bool
 }
@@ -190,7 +186,6 @@ func (e *SessionEffects) addCode(code string, context codeContext) {
 	var previous token
 	for s, isAtCommand := NewScanner(code, Dialect{}), context.isAtCommand; s.current.kind != tokenEnd; {
 		current := s.current
-		e.MayWrite = e.MayWrite || writePattern.MatchString(current.text)
 		switch {
 		case current.kind == tokenString && context.depth < maxStringDepth:
 			startsExpression := previous.isWord("execute") || previous.isWord("default") || previous.isSymbol('(') || previous.isSymbol('=')
