@@ -202,7 +202,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 				return false
 			}
 		}
-		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestEffects&computesSQL == 0) {
+		if added.Label != "" && !graph.canUseLabel(words, added.Label, current.latestEffects) {
 			return false
 		}
 		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)

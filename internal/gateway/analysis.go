@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -86,7 +87,25 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 		defer b.queueSavepointRollback()
 	}
 	queue(s.makeAnalysis(requirements.analysisRefusal == nil))
-	b.requests[len(b.requests)-1].requirements = requirements
+	b.requests[len(b.requests)-1].requirements, prepared.analysisRequirements = requirements, requirements
+}
+
+// raiseToAnalysisRequirement precedes an execution of prepared. The check of a domain can state a requirement while the store parses
+// a constant. A rollback of the staging block undoes that assignment, and no execution repeats it, so it stays with the statement.
+func (s *session) raiseToAnalysisRequirement(prepared *preparedStatement) {
+	analyzed, b := prepared.analysisRequirements, &s.backend
+	if analyzed == nil {
+		return
+	}
+	if slices.ContainsFunc(b.requests, func(queued request) bool { return queued.requirements == analyzed }) {
+		if index := s.server.definitions.getIndex(0); index == nil || index.global&changesSettings != 0 {
+			s.drain()
+		}
+	}
+	if analyzed.required != noRequirement {
+		b.requirements = cmp.Or(b.requirements, newQueryRequirements())
+		b.requirements.required.Raise(analyzed.required)
+	}
 }
 
 var writeWords = statement.AppendWords(nil, "insert update delete merge")

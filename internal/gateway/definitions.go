@@ -73,7 +73,7 @@ const definitionsSQL = `(
 const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL +
 	" ORDER BY 1, 4"
 
-// pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL, those of standby_functions.sql,
+// pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL or convert values, those of standby_functions.sql,
 // pg_class, pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
 // A function in C has its name as a word, so a tree that calls it by its OID gets the effects of that name.
@@ -81,7 +81,7 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source, CASE WHEN prolang = 13 THEN name END,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (1259|1260|2613|2995|',
+		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}|` + conversionFunctionOIDs + `) |:relid (1259|1260|2613|2995|',
 			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
 		CASE WHEN strpos(tree, ' :relkind S ') > 0 THEN '` + distinctSequenceWord + `' END,
 		CASE WHEN strpos(tree, '{SQLVALUEFUNCTION ') > 0

@@ -309,6 +309,10 @@ func (s *session) handleBind(message []byte, fields *pgwire.FieldReader) {
 	} else if prepared.HasEffects {
 		bound.prepared = s.addArgumentWords(bound, fields.Rest)
 	}
+	if prepared.Kind == statement.Query {
+		bound.prepared = s.addArgumentConstants(bound.prepared, fields.Rest)
+		s.raiseToAnalysisRequirement(prepared)
+	}
 	switch {
 	case !s.check(s.portals.checkCapacity(bound)):
 	case prepared.Kind == statement.Empty && s.transaction.isFailed:

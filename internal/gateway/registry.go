@@ -21,6 +21,8 @@ type preparedStatement struct {
 	// parameterTypes is the end of the Parse message, if Text is kept.
 	parameterTypes string
 	analysis       analysis
+	// analysisRequirements is nil unless the statement was analyzed separately from its execution.
+	analysisRequirements *queryRequirements
 	// isFromSQL is set if PREPARE created the statement. Text, if it is kept, is then what follows the name.
 	isFromSQL bool
 	// source is the Parse or Query message that created the statement, if the client is a router.

@@ -19,7 +19,7 @@ func makeSQLStatement(words []statement.TokenHash, commands statement.CodeComman
 func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
 	s.notePreparedStatement(prepare)
 	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
-	prepared.References = prepare.References
+	prepared.References, prepared.analysisRequirements = prepare.References, s.backend.requirements
 	if s.router.isActive() && prepare.Text != "" {
 		prepared.source = string(pgwire.AppendMessage(nil, 'Q', prepare.Text, pgwire.Terminator))
 		s.recordAnalysisSettings(prepared)
@@ -81,6 +81,7 @@ func (s *session) resolveExecute(query *statement.Statement) *statement.Statemen
 	if !s.checkRefusal(&executed.Statement) {
 		return query
 	}
+	s.raiseToAnalysisRequirement(executed)
 	resolved.Words = slices.Concat(query.Words, executed.Words)
 	resolved.References = slices.Concat(query.References, executed.References)
 	resolved.CodeCommands |= executed.CodeCommands

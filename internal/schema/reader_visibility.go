@@ -35,7 +35,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	f := additionFinder{r, r.formerUsers}
 	for _, step := range []func(context.Context) error{
 		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
-		f.addLabels, f.addImplicitChanges, f.addPrivilegeChanges,
+		f.addLabels, f.addConversions, f.addImplicitChanges, f.addPrivilegeChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -170,8 +170,11 @@ func (f *additionFinder) addRowTypes(ctx context.Context) error {
 	if len(tableOIDs) == 0 {
 		return nil
 	}
+	typeOIDs, err := pgclient.QueryValue[[]uint32](ctx, f.conn,
+		"SELECT ARRAY(SELECT unnest(ARRAY[t.oid, typarray]) FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = ANY ($1))", tableOIDs)
+	f.additions = append(f.additions, change.VisibilityChange{Names: typeArgumentFunctions, ObjectOIDs: typeOIDs})
 	firstIndex := len(f.additions)
-	err := f.addSelected(ctx, nil, "SELECT relnamespace, relname FROM pg_class WHERE oid = ANY ($2)", tableOIDs)
+	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT relnamespace, relname FROM pg_class WHERE oid = ANY ($2)", tableOIDs))
 	for index := firstIndex; index < len(f.additions); index++ {
 		f.additions[index].IsRowType, f.additions[index].ObjectOIDs = true, nil
 	}

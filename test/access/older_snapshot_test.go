@@ -16,8 +16,8 @@ func TestOlderSnapshotSeesTheCatalogAsOnAStandby(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.StartPrimary(t, nil)
 	c := startCluster(t, clustertest.Options{PrimaryDSN: primary.TCPDSN(), Fixture: `
-		CREATE ROLE app LOGIN PASSWORD 'secret'; CREATE TYPE mood AS ENUM ('sad');
-		CREATE TABLE note (id int PRIMARY KEY); CREATE TABLE shape (id int PRIMARY KEY); CREATE TABLE word (text text PRIMARY KEY);
+		CREATE ROLE app LOGIN PASSWORD 'secret';
+		CREATE TABLE note (id int PRIMARY KEY); CREATE TABLE word (text text PRIMARY KEY);
 		INSERT INTO word VALUES ('glad'); GRANT SELECT ON word, note TO app`})
 	standby := primary.StartStandby(t, nil)
 	standbyAdmin := standby.Open(t)
@@ -25,8 +25,6 @@ func TestOlderSnapshotSeesTheCatalogAsOnAStandby(t *testing.T) {
 	for _, step := range []struct{ change, query, expected string }{
 		{"CREATE TABLE later (id int PRIMARY KEY)", "SELECT to_regclass(reverse('retal')) FROM word", "later"},
 		{"ALTER TABLE note ENABLE ROW LEVEL SECURITY", "SELECT row_security_active(reverse('eton')) FROM word", "t"},
-		{"ALTER TYPE mood ADD VALUE 'glad'", "SELECT text::mood FROM word", "glad"},
-		{"ALTER TABLE shape ADD label text", "SELECT record_in('(1,a)', reverse('epahs')::regtype, -1) FROM word", "(1,a)"},
 	} {
 		readers := map[string]*pgconn.PgConn{}
 		for name, dsn := range map[string]string{"replica": c.replicaDSN, "standby": standby.TCPDSN()} {

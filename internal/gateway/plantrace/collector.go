@@ -39,7 +39,7 @@ type Findings struct {
 	ReadsClientAddress, ReadsClientPort bool
 	// PreparesStatement and ExecutesStatement are set if a traced utility statement may be PREPARE or EXECUTE.
 	PreparesStatement, ExecutesStatement bool
-	// ObjectOIDs holds the relations, functions and added collations of the query trees. The value is true for a view or function that is not built in.
+	// ObjectOIDs holds the relations, functions, added collations and added target types of the query trees. The value is true for a view or function that is not built in.
 	ObjectOIDs map[uint32]bool
 	// UnexpandedOIDs holds the relations of the cursors whose views and policies show in neither a tree nor a plan.
 	UnexpandedOIDs map[uint32]bool

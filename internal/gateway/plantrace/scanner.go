@@ -22,6 +22,12 @@ const (
 // recordFieldPattern matches a transaction column of a PL/pgSQL record, which a tree shows only as a parameter.
 var recordFieldPattern = regexp.MustCompile(`(?i)\.\s*"?[xc]m(in|ax)\W`)
 
+// Every command that resets transaction_isolation matches both patterns, in any order and at any distance. An escape can spell any name.
+var (
+	isolationNamePattern = regexp.MustCompile(`(?i)([^\w."]|[^."]")(transaction_)?isolation\b|\bu&"`)
+	resetPattern         = regexp.MustCompile(`(?i)\b(reset|default)\b`)
+)
+
 var (
 	errTransactionColumn = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
@@ -68,8 +74,8 @@ type scanner struct {
 	// isInSystemView is set if the privileges on relationOID are those of the store's superuser.
 	isInSystemView bool
 	policies       policyScanner
-	// followsReset is set in a utility statement after the word RESET.
-	isUtility, followsReset bool
+	// namesIsolation and namesReset are set once the context of a utility statement has matched isolationNamePattern and resetPattern.
+	isUtility, namesIsolation, namesReset bool
 	// previousToken is in lower case, and only set in a utility statement.
 	previousToken []byte
 	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
@@ -100,6 +106,9 @@ func (p *scanner) scan(piece []byte, found *Findings) {
 	if p.isUtility && len(p.context) > 0 {
 		found.CommandEffects |= p.inspectCommand(p.context)
 		found.addAssignedNames(p.context)
+		p.namesIsolation = p.namesIsolation || isolationNamePattern.Match(p.context)
+		p.namesReset = p.namesReset || resetPattern.Match(p.context)
+		found.ResetsIsolation = found.ResetsIsolation || p.namesIsolation && p.namesReset
 	}
 	p.context = p.context[max(0, len(p.context)-contextOverlap):]
 }
@@ -133,14 +142,10 @@ func (p *scanner) finishToken(found *Findings) {
 	case p.isUtility:
 		lowered := bytes.ToLower(token)
 		found.addCommandWords(string(lowered))
-		if p.followsReset && bytes.Contains(lowered, []byte("isolation")) && !bytes.ContainsRune(lowered, '.') {
-			found.ResetsIsolation = true
-		}
 		// The context also has "at EXECUTE", and the messages of refused writes, such as "cannot execute PREPARE TRANSACTION".
 		found.PreparesStatement = found.PreparesStatement || bytes.Contains(lowered, []byte("prepare")) && string(p.previousToken) != "execute"
 		found.ExecutesStatement = found.ExecutesStatement || bytes.Contains(lowered, []byte("execute")) && string(p.previousToken) != "at"
 		p.previousToken = lowered
-		p.followsReset = bytes.HasSuffix(lowered, []byte("reset")) || p.followsReset && string(lowered) == "transaction"
 	}
 	if token[0] < '0' || token[0] > '9' {
 		return
@@ -152,7 +157,7 @@ func (p *scanner) finishToken(found *Findings) {
 	switch string(p.field) {
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
 		p.addObject(found, parseNumber(), true)
-	case ":collOid", ":varcollid", ":paramcollid", ":inputcollid", ":funccolcollations":
+	case ":collOid", ":varcollid", ":paramcollid", ":inputcollid", ":funccolcollations", ":consttype", ":resulttype", ":row_typeid":
 		if oid := parseNumber(); oid >= change.FirstUserOID {
 			p.addObject(found, oid, false)
 		}
