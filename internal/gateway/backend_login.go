@@ -30,6 +30,10 @@ func (l *login) listStatedSettings() []string {
 // connectBackend logs in to the store as the client's role.
 // The store itself checks LOGIN, CONNECT and the role's connection limit.
 func (s *session) connectBackend() bool {
+	if err := s.restoreLoginDefaults(); err != nil {
+		s.refuseConnection("its store does not answer")
+		return false
+	}
 	parameters, statedNames := s.login.parameters, s.login.listStatedSettings()
 	for _, name := range statedNames {
 		if err := checkSettingName(name); err != nil {

@@ -62,7 +62,9 @@ type login struct {
 	hasProvenPassword bool
 	// defaultsHash changes with the defaults of the role and the database.
 	defaultsHash string
-	resolution   sessionResolution
+	// isCurrent is set if the store had every commit that precedes the login.
+	isCurrent  bool
+	resolution sessionResolution
 }
 
 const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FROM slipstream.rejected_setting s WHERE role_oid IN (0, $1)"

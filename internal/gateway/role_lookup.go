@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/snapshot"
 )
 
@@ -48,16 +49,18 @@ func (p *provenLogins) contains(login provenLogin) bool {
 
 // lookUpRole fills s.login. It takes a role for missing only once the store has every commit that precedes the login.
 // That wait precedes the password, so an existing role waits too, or its duration would show a stranger which roles exist.
-// A replica that is further behind than the timeout makes no login wait.
+// A replica that is further behind than the timeout makes no login wait. A client that can write through its router may have just changed
+// its password or its defaults, so its login always waits.
 func (s *session) lookUpRole(ctx context.Context, name string) error {
-	if s.server.provenLogins.contains(s.getProvenLogin(name)) {
+	mayHaveWritten := s.router.hello.Purpose == routerlink.PurposeAuthenticate && s.router.hello.HasPrimary
+	if !mayHaveWritten && s.server.provenLogins.contains(s.getProvenLogin(name)) {
 		if err := s.server.catalog.readLogin(name, &s.login); err != nil || s.login.roleOID != 0 {
 			return err
 		}
 		s.login.policy, s.login.rejectedSettings = loginPolicy{}, nil
 	}
 	if status := s.server.config.Publisher.GetStatus(); status.StalenessKnown && status.Staleness < newRoleTimeout {
-		_ = s.server.config.Publisher.WaitForRequirement(ctx, snapshot.FreshnessRequirement{MaxStaleness: 0, WaitTimeout: newRoleTimeout})
+		s.login.isCurrent = s.server.config.Publisher.WaitForRequirement(ctx, snapshot.FreshnessRequirement{MaxStaleness: 0, WaitTimeout: newRoleTimeout}) == nil
 	}
 	return s.server.catalog.readLogin(name, &s.login)
 }

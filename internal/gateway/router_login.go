@@ -84,6 +84,12 @@ func (s *session) finishRouterAuthentication() (isFinished bool) {
 	hostRules, _ := json.Marshal([]any{s.login.ownHostRules, s.login.policy.HostRules, s.login.policy.Groups, s.login.ruleMethod})
 	grant := routerlink.Grant{DefaultsHash: s.login.defaultsHash, HostRulesHash: fmt.Sprintf("%x", sha256.Sum256(hostRules)),
 		HasLoginTriggers: s.login.policy.HasLoginTriggers, DefaultIsolation: s.login.policy.DefaultIsolation}
+	var err error
+	if grant.Defaults, err = s.server.readLoginDefaults(s.login.roleOID); err != nil {
+		s.refuseConnection("its store does not answer")
+		return true
+	}
+	grant.IsCurrent, grant.StatedNames = s.login.isCurrent, s.login.listStatedSettings()
 	if s.login.hasProvenPassword {
 		if grant.Ticket = s.computeTicket(); s.router.hello.HasPrimary && s.router.localPassword == "" {
 			grant.Credentials = &s.router.credentials

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"slipstream/internal/admin"
@@ -23,10 +24,12 @@ const (
 
 // routerState is what the sessions of all routers share.
 type routerState struct {
-	token     *textfile.Reloader[string]
-	routines  routineCache
-	allowlist allowlistCache
-	origins   originCache
+	token    *textfile.Reloader[string]
+	routines routineCache
+	// serverDefaults saves each login the reading of pg_settings.
+	serverDefaults atomic.Pointer[serverDefaults]
+	allowlist      allowlistCache
+	origins        originCache
 
 	mutex sync.Mutex
 	// adminURLs has an element for each open monitor, and waiters the routed sessions that wait for a snapshot, by process ID.

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // optionsWithArgument holds the server's command-line options that take an argument.
@@ -48,12 +49,10 @@ func renameOptionSettings(options string, rename func(name string) string) strin
 		}
 	}
 	for index, word := range words {
-		words[index] = optionEscaper.Replace(word)
+		words[index] = pgwire.EscapeOption(word)
 	}
 	return strings.Join(words, " ")
 }
-
-var optionEscaper = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", "\n", "\\\n", "\v", "\\\v", "\f", "\\\f", "\r", "\\\r")
 
 // splitOptions splits options at the white space that no backslash escapes.
 func splitOptions(options string) (words []string) {

@@ -23,9 +23,9 @@ var (
 
 const pssSignatureOID = "1.2.840.113549.1.1.10"
 
-// hashCertificate returns the tls-server-end-point channel binding data (RFC 5929), or nil if the
+// HashCertificate returns the tls-server-end-point channel binding data (RFC 5929), or nil if the
 // certificate's signature algorithm defines none.
-func hashCertificate(certificate *x509.Certificate) []byte {
+func HashCertificate(certificate *x509.Certificate) []byte {
 	algorithm, isKnown := signatureHashes[certificate.SignatureAlgorithm]
 	if !isKnown {
 		algorithm = findPSSHash(certificate)

@@ -122,7 +122,7 @@ func (c prefixedConn) Read(buffer []byte) (int, error) { return c.reader.Read(bu
 func (s *Startup) startTLS(conn net.Conn, certificate tls.Certificate) *tls.Conn {
 	encrypted := tls.Server(conn,
 		&tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"postgresql"}})
-	s.Conn, s.ChannelBinding = encrypted, hashCertificate(certificate.Leaf)
+	s.Conn, s.ChannelBinding = encrypted, HashCertificate(certificate.Leaf)
 	return encrypted
 }
 

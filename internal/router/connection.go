@@ -143,7 +143,7 @@ func (s *server) openConnection(r *replica, p *pool, client pgwire.Peer) (c *con
 	defer cancel()
 	defer context.AfterFunc(s.stopped, cancel)()
 	if c, err = s.dialReplica(ctx, r, p.parameters,
-		routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket, HasPrimary: p.credentials != nil}); err != nil {
+		p.addDefaults(routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket, HasPrimary: p.credentials != nil})); err != nil {
 		return nil, nil, err
 	}
 	socket := c.socket

@@ -75,6 +75,7 @@ func (s *session) logIn() error {
 	s.pool, s.peer.ChannelBinding = server.joinPool(newPool(startup.Parameters, s.peer, grant)), nil
 	if grant.Credentials != nil && server.primary != nil {
 		s.primary, s.routing.Primary = server.primary.newSession(startup.Parameters["user"]), &server.primary.access
+		s.primary.hasCurrentLogin = grant.IsCurrent
 		s.primary.loginIsolation = getLoginIsolation(startup.Parameters, grant)
 	}
 	s.routing.BeginRequest()

@@ -37,16 +37,15 @@ type pool struct {
 	ticket     []byte
 	// credentials is nil if its clients cannot use the primary.
 	credentials *routerlink.Credentials
-	// hasLoginTriggers is that of the Grant. statedNames are the parameters that have a default of the role or of the client's login.
-	hasLoginTriggers bool
-	statedNames      []string
+	// grant is that of its first client.
+	grant routerlink.Grant
 	// sessionCount is written under the server's mutex.
 	sessionCount atomic.Int64
 }
 
 // newPool describes the pool of an authenticated client.
 func newPool(parameters map[string]string, client pgwire.Peer, grant routerlink.Grant) *pool {
-	created := &pool{parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials, hasLoginTriggers: grant.HasLoginTriggers}
+	created := &pool{parameters: parameters, ticket: grant.Ticket, credentials: grant.Credentials, grant: grant}
 	if grant.HasLoginTriggers {
 		return created
 	}
@@ -76,7 +75,7 @@ func (s *server) joinPool(joined *pool) *pool {
 func (s *session) joinAddressPool() {
 	shared := s.pool
 	s.pool = s.server.joinPool(&pool{key: s.peer.Address.String() + pgwire.Terminator + shared.key,
-		parameters: shared.parameters, ticket: shared.ticket, credentials: shared.credentials})
+		parameters: shared.parameters, ticket: shared.ticket, credentials: shared.credentials, grant: shared.grant})
 	s.server.leavePool(shared)
 }
 
@@ -445,7 +444,7 @@ func (s *connectionSet) mayReplace() bool {
 // findSlot reports whether a slot is free, after closing idle connections if it may.
 func (s *connectionSet) findSlot() bool {
 	for s.slotCount >= s.limit && s.idle.Len() > 0 && s.mayReplace() {
-		s.removeIdle(s.idle.Front().Value.(*connection))
+		s.removeIdle(s.findVictim())
 	}
 	return s.slotCount < s.limit
 }

@@ -31,10 +31,7 @@ func (s *session) noteEffects(messages []byte) {
 			}
 		}
 	}
-	if !s.primary.keepsConnection && (backend.effects.Calls["currval"] || backend.effects.Calls["lastval"]) {
-		s.primary.keepsConnection = true
-		s.server.primary.hasSequenceReaders.Store(true)
-	}
+	s.noteSequenceUse(backend, messages)
 }
 
 // noteStatement must precede each SQL of the client that the backend gets. name is that of its prepared statement, or empty.

@@ -81,6 +81,7 @@ func (s *session) exportState() error {
 	}
 	s.notePin(c.backend, cause, err)
 	s.routing.NoteExport(cause != "", time.Now())
+	s.primary.sequences.noteExport(time.Now())
 	s.releaseHeld()
 	return nil
 }
@@ -167,7 +168,7 @@ func (s *session) queryState(c *connection, names []string) (exportedState, erro
 			exported.routineVersion = name
 		case statement.IsTransactionMode(name), name == "session_authorization" && value == s.pool.parameters["user"]:
 		case strings.HasPrefix(name, statement.SettingPrefix):
-			if value != "" && slices.Contains(gatewaySettingNames, name) {
+			if value != "" {
 				exported.settings = append(exported.settings, routerlink.Setting{Name: name, Value: value})
 			}
 		default:

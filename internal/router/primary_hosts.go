@@ -23,6 +23,7 @@ type primaryHost struct {
 	network, address string
 	// tlsConfigs are the alternatives of sslmode, in order. An element is nil for no encryption.
 	tlsConfigs []*tls.Config
+	rules      authenticationRules
 }
 
 // parsePrimaryHosts reads the files of certificates and authorities that dsn names.
@@ -36,6 +37,7 @@ func parsePrimaryHosts(dsn string) (hosts []primaryHost, err error) {
 	}
 	for _, split := range primary.SplitHosts(parsed) {
 		host := primaryHost{tlsConfigs: []*tls.Config{split.Config.TLSConfig}}
+		host.rules = authenticationRules{requiresBinding: parsed.ChannelBinding == "require", methods: parsed.RequireAuth}
 		host.network, host.address = pgconn.NetworkAddress(split.Config.Host, split.Config.Port)
 		for _, fallback := range split.Config.Fallbacks {
 			host.tlsConfigs = append(host.tlsConfigs, fallback.TLSConfig)

@@ -1,23 +1,13 @@
 package router
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"maps"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
@@ -66,7 +56,9 @@ func (s *session) logInToBackend(c *connection, tlsConfig *tls.Config) error {
 	c.reader = pgwire.NewMessageReader(c.conn, replicaBufferSize)
 	// As startup parameters, the keepalives survive RESET ALL, and are no part of a session's exported settings.
 	parameters := maps.Clone(primary.KeepaliveSettings)
-	maps.Copy(parameters, s.pool.parameters)
+	if maps.Copy(parameters, s.pool.parameters); s.primary.defaultOptions != "" {
+		parameters["options"] = s.primary.defaultOptions + parameters["options"]
+	}
 	if _, err := c.conn.Write(pgwire.EncodeStartup(parameters)); err != nil {
 		return err
 	}
@@ -110,53 +102,4 @@ func (s *session) identifyPrimary(c *connection) error {
 		c.replica.connections.setLimit(max(maxConnections/defaultPoolShare, config.FallbackLimit+1))
 	}
 	return nil
-}
-
-var errPasswordMethod = &pgwire.Error{Code: pgerrcode.InvalidAuthorizationSpecification,
-	Message: "the primary asks the router for a proof that the client's password exchange does not provide",
-	Hint:    "Give the router's address the method scram-sha-256 or md5 in the primary's pg_hba.conf, or connect again if the password has changed."}
-
-// answerChallenges returns nil after AuthenticationOK.
-func (c *connection) answerChallenges(credentials *routerlink.Credentials) error {
-	const mechanism, header = "SCRAM-SHA-256", "n,,"
-	nonce, encode := rand.Text(), base64.StdEncoding.EncodeToString
-	// serverProof is set while the server has yet to prove that it has the role's verifier.
-	var clientFirst, serverProof string
-	for {
-		message, err := c.readHandshakeMessage()
-		if err != nil {
-			return err
-		}
-		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
-		var response string
-		switch code := fields.ReadInt32(); {
-		case message[0] == 'N':
-			continue
-		case message[0] != 'R' || fields.IsMalformed:
-			return pgwire.ErrMalformedMessage
-		case code == pgwire.AuthenticationOK && clientFirst == "":
-			return nil
-		case code == pgwire.AuthenticationMD5 && credentials.MD5Hash != "":
-			response = pgwire.FormatMD5Response(credentials.MD5Hash, fields.Rest)
-		case code == pgwire.AuthenticationSASL && len(credentials.ClientKey) == sha256.Size &&
-			slices.Contains(strings.Split(string(fields.Rest), pgwire.Terminator), mechanism):
-			clientFirst = "n=,r=" + nonce
-			response = mechanism + pgwire.Terminator + pgwire.EncodeUint32(uint32(len(header+clientFirst))) + header + clientFirst
-		case code == pgwire.AuthenticationSASLContinue && clientFirst != "" && bytes.HasPrefix(fields.Rest, []byte("r="+nonce)):
-			combinedNonce, _, _ := strings.Cut(string(fields.Rest), ",")
-			response = "c=" + encode([]byte(header)) + "," + combinedNonce
-			transcript, storedKey := clientFirst+","+string(fields.Rest)+","+response, sha256.Sum256(credentials.ClientKey)
-			proof := pgwire.ComputeHMAC(storedKey[:], transcript)
-			subtle.XORBytes(proof, proof, credentials.ClientKey)
-			response, serverProof = response+",p="+encode(proof), "v="+encode(pgwire.ComputeHMAC(credentials.ServerKey, transcript))
-		case code == pgwire.AuthenticationSASLFinal && serverProof != "" && hmac.Equal(fields.Rest, []byte(serverProof)):
-			clientFirst, serverProof = "", ""
-			continue
-		case clientFirst != "":
-			return errors.New("it has not proven that it knows the role's password")
-		default:
-			return errPasswordMethod
-		}
-		_, _ = c.conn.Write(pgwire.AppendMessage(nil, 'p', response)) // A failed write shows as a failed read.
-	}
 }

@@ -14,7 +14,7 @@ func (s *session) restoreOnPrimary(c *connection) error {
 	var err error
 	if c.wasIdle {
 		_, err = s.runOneOnBackend(c, pgwire.AppendMessage(nil, 'S'))
-	} else if s.pool.hasLoginTriggers {
+	} else if s.pool.grant.HasLoginTriggers {
 		err = s.adoptLoginSettings(c)
 	}
 	// After an export that has failed, the backend's state is newer than the session's.

@@ -28,11 +28,15 @@ type primarySession struct {
 	// held is the connection that the session has borrowed since heldSince, between two spans. last is the one that it has returned.
 	held, last *connection
 	heldSince  time.Time
-	// keepsConnection is set once the session has used currval or lastval, or has had a statement that no other connection could prepare.
+	// keepsConnection is set once the session has had a statement that no other connection could prepare.
 	keepsConnection bool
+	sequences       sequenceUse
 	// loginSettings are those that login triggers have assigned on a replica. hasAdoptedLoginSettings is set by adoptLoginSettings.
 	loginSettings           routerlink.Settings
 	hasAdoptedLoginSettings bool
+	// hasCurrentLogin is routerlink.Grant.IsCurrent. defaultOptions gives a new backend the defaults of that login.
+	hasCurrentLogin bool
+	defaultOptions  string
 	// refusedSettings are the latest that a replica has not accepted.
 	refusedSettings unique.Handle[routerlink.Settings]
 
@@ -59,6 +63,8 @@ type primaryBackend struct {
 	backendExport
 	// roleCheckedAt is the time of the login, or of the latest checkRoleOnPrimary.
 	roleCheckedAt time.Time
+	// hasSequenceReader is the owner's sequenceUse.isReader.
+	hasSequenceReader bool
 	// needsPosition is set until the owner's Seen follows its latest span that may have read or written data.
 	needsPosition bool
 }
@@ -66,8 +72,9 @@ type primaryBackend struct {
 // borrowPrimary makes a connection to the primary, with the session's state, the span's. It has sent nothing of the span.
 func (s *session) borrowPrimary() error {
 	p, connections := s.primary, &s.server.primary.route.connections
-	if p.held != nil && !p.keepsConnection && time.Since(p.heldSince) > holdTime && connections.hasWaiters() &&
+	if p.held != nil && !p.keepsConnection && time.Since(p.heldSince) > p.sequences.getHoldTime() && connections.hasWaiters() &&
 		!s.routing.IsPinnedToPrimary() && !s.classifyRequests(s.span.messages).ReadsSequenceState {
+		p.sequences.awaitsRead, p.sequences.holdsUntil = false, time.Time{}
 		if err := s.exportState(); err != nil {
 			return err
 		}
@@ -168,7 +175,7 @@ func (s *session) acquirePrimary(deadline time.Time) (*connection, error) {
 	if c != nil {
 		return c, nil
 	}
-	c, err := s.openPrimaryConnection(deadline)
+	c, err := s.openPrimaryWithLoginDefaults(deadline)
 	if err != nil {
 		connections.releaseSlot(s.pool)
 		return nil, err
@@ -186,7 +193,7 @@ func (s *session) releaseHeld() {
 		return
 	}
 	c := p.held
-	if c.wasIdle = true; p.keepsConnection {
+	if c.wasIdle = true; p.keepsConnection || !p.sequences.holdsUntil.IsZero() {
 		return
 	}
 	if p.held, p.last = nil, c; c.isTainted {
@@ -242,7 +249,7 @@ func (s *session) waitWhileHolding() error {
 		}
 	}
 	if !s.routing.IsPinnedToPrimary() {
-		return nil
+		return s.waitForSequenceRead()
 	}
 	s.server.pinnedCount.Add(1)
 	defer s.server.pinnedCount.Add(-1)

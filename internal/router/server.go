@@ -152,6 +152,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.discoverReplicas(innerCtx) })
 	if s.primary != nil {
 		group.Go(func() error { return s.closeFormerPrimaries(innerCtx) })
+		group.Go(func() error { return s.closeUnusedPrimaryConnections(innerCtx) })
 	}
 	group.Go(func() error {
 		defer stop()

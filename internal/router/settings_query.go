@@ -44,7 +44,7 @@ func (p *pool) formatSettingsQuery(present, target []routerlink.Setting) string 
 
 func (p *pool) formatAssignment(setting routerlink.Setting) string {
 	// A placeholder is empty after RESET or SET LOCAL. A backend that has loaded the parameter's library would refuse that value.
-	if setting.IsPlaceholder && setting.Value == "" && !slices.Contains(p.statedNames, setting.Name) {
+	if setting.IsPlaceholder && setting.Value == "" && !slices.Contains(p.grant.StatedNames, setting.Name) {
 		return "RESET " + quoteName(setting.Name)
 	}
 	if !slices.Contains(quotedListSettings, setting.Name) {

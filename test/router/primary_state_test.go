@@ -46,6 +46,7 @@ func TestStateOnPrimary(t *testing.T) {
 		namedTest{"configured placeholder", testConfiguredPlaceholderFollowsReload},
 		namedTest{"locked definitions", testExportBesideLockedDefinition},
 		namedTest{"failed export", testFailedExportIsCounted},
+		namedTest{"sequences", testSequenceReadersShareThePool},
 		namedTest{"revocations", testRevocationEndsWriter},
 	)
 }

@@ -464,7 +464,8 @@ func testPrimaryLogins(t *testing.T, f *fleet) {
 	c.expect("DELETE FROM event", "!28P01 closed")
 }
 
-func testTLSAndMD5OnPrimary(t *testing.T, f *fleet) {
+// enableTLSOnPrimary also admits passwords in MD5.
+func (f *fleet) enableTLSOnPrimary(t *testing.T) {
 	directory, err := os.Stat(f.Primary.DataDirectory())
 	testsupport.RequireNoError(t, err)
 	certificate, key := testsupport.NewCertificate(t)
@@ -474,9 +475,13 @@ func testTLSAndMD5OnPrimary(t *testing.T, f *fleet) {
 		testsupport.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		testsupport.RequireNoError(t, os.Chown(path, int(directory.Sys().(*syscall.Stat_t).Uid), -1))
 	}
-	f.ExecPrimary(t, "SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'secret'")
 	f.ExecPrimary(t, "ALTER SYSTEM SET ssl = on")
 	f.ExecPrimary(t, "SELECT pg_reload_conf()")
+}
+
+func testTLSAndMD5OnPrimary(t *testing.T, f *fleet) {
+	f.ExecPrimary(t, "SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'secret'")
+	f.enableTLSOnPrimary(t)
 	pgtest.WaitUntil(t, "the replica has the new host rules", func() bool {
 		conn, err := pgconn.Connect(t.Context(), f.getDSN("user=legacy"))
 		return err == nil && conn.Close(t.Context()) == nil

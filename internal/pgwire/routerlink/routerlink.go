@@ -83,6 +83,9 @@ type Hello struct {
 	Nonce []byte `json:"nonce,omitempty"`
 	// HasPrimary asks for Grant.Credentials, in a session for Report.NeedsPrimary, and in a monitor for Status.Shortcuts.
 	HasPrimary bool `json:"has_primary,omitempty"`
+	// Defaults and DefaultsHash are those of the client's Grant, for PurposeSession.
+	Defaults     *LoginDefaults `json:"defaults,omitempty"`
+	DefaultsHash string         `json:"defaults_hash,omitempty"`
 	// AdminURL is the router's own, for PurposeMonitor.
 	AdminURL string `json:"admin_url,omitempty"`
 }
@@ -94,7 +97,12 @@ type Grant struct {
 	// Credentials is nil unless the client has proven the password of a role of the primary.
 	Credentials *Credentials `json:"credentials,omitempty"`
 	// DefaultsHash differs between two logins if the role's or the database's default settings do.
-	DefaultsHash string `json:"defaults_hash"`
+	DefaultsHash string         `json:"defaults_hash"`
+	Defaults     *LoginDefaults `json:"defaults,omitempty"`
+	// IsCurrent is set if the replica had every commit of the primary that precedes the login.
+	IsCurrent bool `json:"is_current,omitempty"`
+	// StatedNames are the parameters that have a default of the role or of the client's startup message.
+	StatedNames []string `json:"stated_names,omitempty"`
 	// HostRulesHash differs between two logins if the host rules do, or the authentication methods that those have selected.
 	HostRulesHash string `json:"host_rules_hash"`
 	// DefaultIsolation is the role's default_transaction_isolation on the primary, or empty for the built-in one.
