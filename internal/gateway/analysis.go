@@ -82,6 +82,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 	if current.isUnverified = true; current.lease == nil && s.attempt.state != attemptQueued {
 		s.attempt.begin(b, s.transaction.prologue)
 	}
+	s.prepareRoutedPlanning()
 	if s.mayKeepWriteLock(&prepared.Statement) {
 		b.queueSavepoint()
 		defer b.queueSavepointRollback()

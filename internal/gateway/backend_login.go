@@ -92,6 +92,7 @@ func (s *session) finishLogin() bool {
 		return false
 	}
 	s.finishStatement()
+	s.router.functions.loginDialect = s.dialect
 	s.reportToRouter()
 	s.reportParameters()
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'Z', "I")

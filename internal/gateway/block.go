@@ -161,6 +161,9 @@ func (s *session) prepareQuery(next *statement.Statement) bool {
 	if current.latestEffects&(readsSessionValue|computesSQL|changesSettings) != 0 {
 		s.queueDefaultMaxStaleness()
 	}
+	if s.router.isActive() && !s.prepareRoutedQuery(next, current.latestEffects) {
+		return false
+	}
 	s.prepareForEffects(current.latestEffects)
 	return !s.hasError
 }

@@ -73,7 +73,7 @@ const definitionsSQL = `(
 const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL +
 	" ORDER BY 1, 4"
 
-// pg_depend omits built-in objects. Those with effects are set_config, the functions that run SQL or convert values, those of standby_functions.sql,
+// pg_depend omits built-in objects. Those with effects are setseed, set_config, the functions that run SQL or convert values, those of standby_functions.sql,
 // pg_class, pg_authid, the catalogs of large objects, and two views. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // The last column has the arguments of deparsePrivilegeCall.
 // A function in C has its name as a word, so a tree that calls it by its OID gets the effects of that name.
@@ -81,7 +81,7 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source, CASE WHEN prolang = 13 THEN name END,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}|` + conversionFunctionOIDs + `) |:relid (1259|1260|2613|2995|',
+		 FROM regexp_matches(excerpt, concat(':funcid (1599|2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}|` + conversionFunctionOIDs + `) |:relid (1259|1260|2613|2995|',
 			'pg_stat_wal_receiver'::regclass::oid, '|', 'pg_sequences'::regclass::oid, ') '), 'g') m),
 		CASE WHEN strpos(tree, ' :relkind S ') > 0 THEN '` + distinctSequenceWord + `' END,
 		CASE WHEN strpos(tree, '{SQLVALUEFUNCTION ') > 0
@@ -94,6 +94,7 @@ const describeDefinitionsSQL = `
 		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m),
 		CASE WHEN prosecdef AND pronamespace <> 'slipstream'::regnamespace AND pg_has_role(proowner, 'slipstream_superusers', 'USAGE')
 			THEN '` + superuserWord + `' END,
+		CASE WHEN prolang IN (12, 13) AND provolatile = 'v' THEN '` + nativeCodeWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
 		 FROM regexp_matches(excerpt, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
@@ -108,7 +109,7 @@ const describeDefinitionsSQL = `
 					WHERE oid = function_oid AND (proname = 'pg_has_role' OR starts_with(proname, 'has_')) OFFSET 0) called(proname, pieces),
 				unnest(pieces[2:]) piece)
 	FROM ` + definitionsSQL + `
-	LEFT JOIN LATERAL (SELECT proconfig, prolang, pronamespace, prosecdef, proowner FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
+	LEFT JOIN LATERAL (SELECT proconfig, provolatile, prolang, pronamespace, prosecdef, proowner FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
 	LATERAL (SELECT CASE WHEN octet_length(tree) <= 65536 THEN tree ELSE (
 		SELECT string_agg(marker || substr(piece, 1, size), '|')
 		FROM (SELECT tree || '' OFFSET 0) detoasted(large_tree), (VALUES (':funcid ', 12), (':relid ', 12), (':varattno -', 2), (':vartype 28 ', 0),
@@ -155,6 +156,8 @@ type definitionBody struct {
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
 	setsOnlySession bool
+	// state is nil for Slipstream's own functions.
+	state *definitionState
 }
 
 // inspectSource derives the effects of a user's definition.
@@ -173,9 +176,6 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	}
 	b.setsOnlySession = statement.SetsOnlySession(source)
 	b.effects |= findCodeEffects(slices.Concat([]byte(source+" "), bytes.Join(clauses, []byte(" "))))
-	if formatAssignmentPattern.MatchString(source) || slices.ContainsFunc(clauses, isFormatClause) {
-		b.effects |= plansSessionValue
-	}
 }
 
 type revisionedIndex struct {
@@ -311,6 +311,7 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 				body.addPrivilegeTokens(deparsePrivilegeCall(string(call)))
 			}
 		}
+		body.inspectState(missing[oid].Name, string(source), clauses)
 		if isMutable {
 			body.effects |= dependsOnTransaction
 		}

@@ -68,8 +68,7 @@ const (
 	looksUpCollation
 
 	// readsSessionValue is set if it may read a setting, the role or the client's address.
-	// plansSessionValue is set if an immutable function may do so, whose result can stay in a cached plan,
-	// or if a function may assign a format, under which another one can parse a constant of such a plan.
+	// plansSessionValue is set if an immutable function may do so, whose result can stay in a cached plan.
 	readsSessionValue
 	plansSessionValue
 

@@ -3,13 +3,13 @@ package gateway
 import "github.com/prometheus/client_golang/prometheus"
 
 type metrics struct {
-	sessions          prometheus.Gauge
-	pinnedSessions    prometheus.Gauge
-	failedLogins      prometheus.Counter
-	importedSnapshots prometheus.Counter
-	reusedSnapshots   prometheus.Counter
-	refusals          *prometheus.CounterVec
-	waitSeconds       prometheus.Histogram
+	sessions             prometheus.Gauge
+	pinnedSessions       prometheus.Gauge
+	failedLogins         prometheus.Counter
+	importedSnapshots    prometheus.Counter
+	reusedSnapshots      prometheus.Counter
+	refusals, routedPins *prometheus.CounterVec
+	waitSeconds          prometheus.Histogram
 }
 
 func newMetrics() metrics {
@@ -26,6 +26,9 @@ func newMetrics() metrics {
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "refused_reads_total", Help: "Reads refused with SQLSTATE 72000.",
 		}, []string{"cause"}),
+		routedPins: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "routed_pins_total", Help: "Times that a router's session has become pinned to its connection, by the state that has caused it.",
+		}, []string{"cause"}),
 		waitSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "snapshot_wait_seconds", Help: "Waiting time of the reads that had to wait for a snapshot.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
@@ -37,7 +40,7 @@ func (m metrics) register(registerer prometheus.Registerer) error {
 	if registerer == nil {
 		return nil
 	}
-	for _, collector := range []prometheus.Collector{m.sessions, m.pinnedSessions, m.failedLogins, m.importedSnapshots, m.reusedSnapshots, m.refusals, m.waitSeconds} {
+	for _, collector := range []prometheus.Collector{m.sessions, m.pinnedSessions, m.failedLogins, m.importedSnapshots, m.reusedSnapshots, m.refusals, m.routedPins, m.waitSeconds} {
 		if err := registerer.Register(collector); err != nil {
 			return err
 		}

@@ -218,7 +218,7 @@ func (s *session) applyFindings() {
 			}
 		}
 		if s.router.isActive() {
-			s.router.noteTracedCommands(found)
+			s.noteTracedCommands(found)
 			s.router.noteClientReads(found)
 		}
 		s.applyAssignments(found.Assignments)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/pgwire/routerlink"
@@ -28,8 +29,10 @@ type routerState struct {
 	routines routineCache
 	// serverDefaults saves each login the reading of pg_settings.
 	serverDefaults atomic.Pointer[serverDefaults]
-	allowlist      allowlistCache
-	origins        originCache
+	// pins limits the log records of notePin.
+	pins      errorlog.Limiter
+	allowlist allowlistCache
+	origins   originCache
 
 	mutex sync.Mutex
 	// adminURLs has an element for each open monitor, and waiters the routed sessions that wait for a snapshot, by process ID.

@@ -38,6 +38,14 @@ type routerSession struct {
 	// conditions is the latest routerlink.TypeAttach or routerlink.TypeConditions, which has arrived at conditionsAt.
 	conditions   routerlink.Attach
 	conditionsAt time.Time
+	// isPrivate is set once the backend has state that the gateway cannot observe, or that is valid only for this session.
+	isPrivate bool
+	// pinCause is the latest result of getPinCause outside a transaction.
+	pinCause string
+	// routines is the index of the latest query.
+	routines  *routineIndex
+	plans     cachedPlans
+	functions compiledFunctions
 	settingChanges
 	routedClient
 
@@ -91,14 +99,8 @@ func (s *session) attachSession(attach routerlink.Attach) {
 			return
 		}
 	}
-	// The store can have analyzed a statement again under local formats, whose constants the next session would get.
-	if s.router.hasLocalFormats || s.hasPlansOfOtherClient(attach.Client) {
-		s.rollbackBlock()
-		if s.backend.queueBoundaryCommand("DISCARD PLANS"); !s.drain() {
-			s.abort(pgwire.NewError(pgerrcode.ConnectionFailure, "could not discard the plans of the connection's previous session"))
-			return
-		}
-		s.router.hasLocalFormats, s.router.hasPlannedAddress, s.router.hasPlannedPort, s.router.hasPlannedSessionValue = false, false, false, false
+	if !s.handOverBackend(attach) {
+		return
 	}
 	s.replaceClient(attach.Client)
 	s.statements.remove("")
@@ -178,7 +180,7 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	if !s.checkAllowlist(next) {
 		return false
 	}
-	r.noteAssignments(assignments)
+	s.noteRoutedAssignments(assignments)
 	if next.Kind != statement.Query {
 		return true
 	}
@@ -186,12 +188,13 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	r.hasReadTypes = r.hasReadTypes || containsAnyWord(next.Words, typeCatalogWords)
 	if next.Command == statement.CommandExecute { // A Parse message can have prepared any command.
 		executed := s.findStatement([]byte(truncateName(next.Name)))
-		r.noteAssignments(executed.Assignments)
+		s.noteRoutedAssignments(executed.Assignments)
 		r.hasUnknownStatements = r.hasUnknownStatements || executed.Kind == statement.Session && !executed.IsRepeatable ||
 			executed.Command == statement.CommandPrepare || executed.Command == statement.CommandExecute
 	}
 	found := s.block.Load().latestEffects
-	return s.noteHiddenAssignments(next, found) && (found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit())
+	s.noteHiddenAssignments(next, found)
+	return found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit()
 }
 
 // waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.
@@ -229,6 +232,10 @@ func (s *session) reportToRouter() {
 	if r.hasChangedSettings && !s.transaction.isExplicit {
 		s.exportSettings(&report)
 	}
+	if len(s.materializedCursors) > 0 && !s.transaction.isExplicit {
+		s.exportHeldCursors()
+	}
+	s.finishRoutedPlanning()
 	for name := range s.statements.changedNames {
 		changed := routerlink.StatementChange{Name: name}
 		delete(r.statementsWithoutSource, name)
@@ -241,14 +248,10 @@ func (s *session) reportToRouter() {
 		report.Statements = append(report.Statements, changed)
 	}
 	clear(s.statements.changedNames)
-	report.IsPinned, report.IsPrivate = s.isPinned(), r.hasComputedSQL
+	if report.IsPinned, report.IsPrivate = s.isPinned(), r.isPrivate; !s.transaction.isExplicit {
+		s.notePin()
+	}
 	s.clientOutput = report.AppendMessage(s.clientOutput)
-}
-
-func (s *session) isPinned() bool {
-	r := &s.router
-	return r.hasExternalState || r.hasUnknownStatements || s.hasRandomSeed || len(s.materializedCursors) > 0 ||
-		len(r.statementsWithoutSource) > 0 || r.hasUnreportedCommit || r.hasUnknownPlaceholder && !s.transaction.isExplicit
 }
 
 var storageErrorCodes = []string{pgerrcode.DataCorrupted, pgerrcode.IndexCorrupted, pgerrcode.IOError, pgerrcode.UndefinedFile,

@@ -1,16 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"encoding/hex"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
-
-	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
@@ -24,64 +18,60 @@ type settingChanges struct {
 	hasChangedSettings bool
 	// hasLocalSettings is set from an assignment of a built-in parameter to the end of its transaction.
 	hasLocalSettings bool
-	// hasLocalFormats is set from a local or reverted assignment of one of formatSettingNames to the next Attach.
-	hasLocalFormats bool
-	// hasAssignedFormats is set from any other assignment of one of them to the next export.
-	hasAssignedFormats bool
+	// hasRunNativeCode is set from runsNativeCode to the next export.
+	hasRunNativeCode bool
+	// exportedSettings is the result of the last export. hasRoundedSetting is set if that lacks digits of a value.
+	exportedSettings  routerlink.Settings
+	hasRoundedSetting bool
+	// assignedValues has the latest constant that a statement has assigned to each parameter for the session.
+	assignedValues map[string]string
 	// analysisSettings is that part of the last export.
 	analysisSettings routerlink.Settings
 	// hasUnreportedCommit is set if such a change has been committed.
 	hasUnreportedCommit bool
 	// hasUnknownPlaceholder is set once a SET command may have assigned a custom parameter whose name is unknown.
 	hasUnknownPlaceholder bool
-	// hasComputedSQL is set once SQL has run whose text is unknown. No other client may then get the connection.
+	// hasComputedSQL is set once SQL has run whose text is unknown.
 	hasComputedSQL bool
 	// placeholders has the names that may exist, with true for those that the last export has found.
 	placeholders map[string]bool
 }
 
-// formatSettingNames are the parameters that give a constant its value. SET TIME ZONE has the name "time".
-var formatSettingNames = []string{"time", "timezone", "timezone_abbreviations", "datestyle", "intervalstyle", "lc_monetary", "array_nulls"}
-
-// formatAssignmentPattern matches code that assigns one of formatSettingNames.
-var formatAssignmentPattern = regexp.MustCompile(`(?i)\b((re)?set\s+((local|session)\s+)?"?|set_config\s*\(\s*(e?'+|\$\w*\$))(time\s+zone|` + strings.Join(formatSettingNames[1:], "|") + `)\b`)
-
-// isFormatClause reports whether clause, an element of pg_proc.proconfig, assigns one of formatSettingNames.
-func isFormatClause(clause []byte) bool {
-	name, _, _ := strings.Cut(string(clause), "=")
-	return slices.Contains(formatSettingNames, statement.LowerASCII(name))
-}
-
 func (c *settingChanges) noteCommit() { c.hasUnreportedCommit = c.hasChangedSettings }
 
-func (c *settingChanges) noteAssignments(assignments []statement.Assignment) {
+// noteRoutedAssignments precedes a statement with the visible assignments. The store reports the names that are unknown.
+func (s *session) noteRoutedAssignments(assignments []statement.Assignment) {
+	c := &s.router.settingChanges
 	for _, assignment := range assignments {
 		c.hasChangedSettings = c.hasChangedSettings || !assignment.IsLocal || !assignment.Name.IsKnown
-		if assignment.Name.IsKnown {
-			name := statement.LowerASCII(assignment.Name.Value)
-			c.hasLocalSettings = c.hasLocalSettings || !strings.Contains(name, ".")
-			if slices.Contains(formatSettingNames, name) {
-				c.hasLocalFormats, c.hasAssignedFormats = c.hasLocalFormats || assignment.IsLocal, c.hasAssignedFormats || !assignment.IsLocal
-			}
-			c.noteName(name)
+		if !assignment.Name.IsKnown {
+			continue
+		}
+		name := statement.LowerASCII(assignment.Name.Value)
+		s.noteAssignedName(name)
+		if value := assignment.Value; value.IsKnown && !assignment.IsLocal && routerlink.MayBeReal(value.Value) &&
+			len(c.assignedValues) < statement.MaxPlaceholderCount {
+			addToMap(&c.assignedValues, name, value.Value)
 		}
 	}
 }
 
-// noteName records the name in a SET command, or one that the store has reported for a call of set_config.
-func (c *settingChanges) noteName(name string) {
-	if !strings.Contains(name, ".") || isGatewaySetting(name) || c.placeholders[name] {
-		return
+// noteAssignedName records the lower-case name in a SET command or clause, or one that the store has reported for a call of set_config.
+func (s *session) noteAssignedName(name string) {
+	c := &s.router.settingChanges
+	s.router.notePlanAssignment(name)
+	switch {
+	case name == "seed":
+		s.hasRandomSeed = true
+	case !statement.IsCustomSettingName(name):
+		c.hasLocalSettings = true
+	case isGatewaySetting(name) || c.placeholders[name]:
+	case len(c.placeholders) >= statement.MaxPlaceholderCount || !statement.IsPlainSettingName(name):
+		c.hasChangedSettings, c.hasUnknownPlaceholder = true, true
+	default:
+		c.hasChangedSettings = true
+		addToMap(&c.placeholders, name, false)
 	}
-	c.hasChangedSettings = true
-	if len(c.placeholders) >= statement.MaxPlaceholderCount || !statement.IsPlainSettingName(name) {
-		c.hasUnknownPlaceholder = true
-		return
-	}
-	if c.placeholders == nil {
-		c.placeholders = map[string]bool{}
-	}
-	c.placeholders[name] = false
 }
 
 // isGatewaySetting reports whether a lower-case name is one that the gateway assigns, or reports from its own copy.
@@ -92,38 +82,30 @@ func isGatewaySetting(name string) bool {
 }
 
 // noteHiddenAssignments covers the settings that a query with the effects found can change through functions.
-func (s *session) noteHiddenAssignments(query *statement.Statement, found statementEffects) bool {
-	if !query.HasEffects && found&changesSettings == 0 {
-		return true
-	}
-	routines, c := s.loadRoutines(), &s.router.settingChanges
-	if routines == nil {
-		return false
-	}
-	query = s.resolveExecute(query)
-	c.hasChangedSettings = c.hasChangedSettings || routines.reachesNativeCode(query)
+func (s *session) noteHiddenAssignments(query *statement.Statement, found statementEffects) {
 	if found&changesSettings == 0 {
-		return !s.hasError
+		return
 	}
+	r := &s.router
+	query = s.resolveExecute(query)
 	isComputed := found&computesSQL != 0
 	isInRoutine := isComputed || s.definitionIndex.hasDefinitionWithEffect(query.Words, changesSettings)
 	callsOnlyVisibly := !isInRoutine && query.Command == statement.CommandOther &&
 		countWord(query.Words, setConfigWord) == len(query.Assignments)
-	c.hasChangedSettings, c.hasComputedSQL = c.hasChangedSettings || !callsOnlyVisibly, c.hasComputedSQL || isComputed
-	if (isComputed || query.Command == statement.CommandDo) && slices.Contains(query.Words, setWord) || isInRoutine && routines.computesName {
-		c.hasUnknownPlaceholder = true
-	} else if isInRoutine {
-		for _, name := range routines.assignedNames {
-			c.noteName(name)
-		}
-	}
-	return !s.hasError
+	r.hasChangedSettings = r.hasChangedSettings || !callsOnlyVisibly
+	r.hasComputedSQL, r.isPrivate = r.hasComputedSQL || isComputed, r.isPrivate || isComputed
 }
 
-// noteTracedCommands covers the commands of computed SQL, whose text only the trace shows.
-func (r *routerSession) noteTracedCommands(found *plantrace.Findings) {
+// noteTracedCommands covers the calls of set_config, and the commands and objects of computed SQL and DO blocks, which only the trace shows.
+func (s *session) noteTracedCommands(found *plantrace.Findings) {
+	r := &s.router
 	for name := range found.AssignedNames {
-		r.noteName(name)
+		s.noteAssignedName(name)
+	}
+	if r.hasComputedSQL && r.routines != nil {
+		for oid := range found.ObjectOIDs {
+			s.noteReachedState(r.routines.byOwner[oid])
+		}
 	}
 	if r.hasComputedSQL && (found.PreparesStatement || found.CommandWords[deallocateWord]) {
 		r.hasUnknownStatements = true
@@ -131,8 +113,6 @@ func (r *routerSession) noteTracedCommands(found *plantrace.Findings) {
 }
 
 var deallocateWord = getNameWord("deallocate")
-
-var setWord, setConfigWord = statement.AppendWords(nil, "set")[0], statement.AppendWords(nil, "set_config")[0]
 
 func countWord(words []statement.TokenHash, counted statement.TokenHash) (count int) {
 	for _, word := range words {
@@ -143,27 +123,39 @@ func countWord(words []statement.TokenHash, counted statement.TokenHash) (count 
 	return count
 }
 
-// exportSettings adds the session's settings to report, between two transactions. If it fails, as by the client's own
-// statement_timeout, the client gets no error, and the session is pinned until an export succeeds.
-func (s *session) exportSettings(report *routerlink.Report) {
-	c := &s.router.settingChanges
+// runHiddenRequests calls run between two transactions, and returns its result. The client gets none of its errors.
+func (s *session) runHiddenRequests(run func() bool) bool {
 	hadError, errorCode, outputSize := s.hasError, s.errorCode, len(s.clientOutput)
 	s.hasError = false
 	s.rollbackBlock()
-	var settings []routerlink.Setting
-	s.queueSettingsQuery(c.placeholders, func(setting routerlink.Setting) { settings = append(settings, setting) })
-	isExported := s.drain() && s.readSettings()
+	hasSucceeded := run()
 	if s.fatalError != nil {
-		return
+		return false
 	}
 	s.hasError, s.errorCode, s.clientOutput = hadError, errorCode, s.clientOutput[:min(outputSize, len(s.clientOutput))]
+	return hasSucceeded
+}
+
+// exportSettings adds the session's settings to report, between two transactions. If it fails, as by the client's own
+// statement_timeout, the session is pinned until an export succeeds.
+func (s *session) exportSettings(report *routerlink.Report) {
+	c := &s.router.settingChanges
+	var settings []routerlink.Setting
+	isExported := s.runHiddenRequests(func() bool {
+		s.queueSettingsQuery(c.placeholders, func(setting routerlink.Setting) { settings = append(settings, setting) })
+		return s.drain() && s.readSettings()
+	})
 	if c.hasChangedSettings, c.hasUnreportedCommit = !isExported, !isExported; !isExported {
 		return
 	}
 	clear(c.placeholders)
-	for _, setting := range settings {
+	c.hasRoundedSetting = false
+	for index := range settings {
+		setting := &settings[index]
 		if setting.IsPlaceholder {
-			c.placeholders[setting.Name] = true
+			addToMap(&c.placeholders, setting.Name, true)
+		} else if !setting.RestorePrecision(c.assignedValues[setting.Name]) {
+			c.hasRoundedSetting = true
 		}
 	}
 	for index, name := range settingNames {
@@ -172,9 +164,11 @@ func (s *session) exportSettings(report *routerlink.Report) {
 		}
 	}
 	report.HasSettings, report.Settings = true, routerlink.EncodeSettings(settings)
-	analysisSettings := report.Settings.SelectAnalysisSettings()
-	c.hasLocalFormats, c.hasAssignedFormats = c.hasLocalFormats || c.hasAssignedFormats && analysisSettings == c.analysisSettings, false
-	report.MaxStaleness, c.analysisSettings = routerlink.UnstatedStaleness, analysisSettings
+	if c.hasRunNativeCode && report.Settings != c.exportedSettings {
+		s.router.plans.noteAssignment(settingInPlans)
+	}
+	c.exportedSettings, c.analysisSettings, c.hasRunNativeCode = report.Settings, report.Settings.SelectAnalysisSettings(), false
+	report.MaxStaleness = routerlink.UnstatedStaleness
 	if s.settings.values[0] != unstatedStaleness {
 		report.MaxStaleness = s.settings.requirement.MaxStaleness
 	}
@@ -208,97 +202,4 @@ func (s *session) recordAnalysisSettings(prepared *preparedStatement) {
 			prepared.settings = routerlink.EncodeSettings(slices.Collect(maps.Values(found)))
 		}
 	})
-}
-
-// routineSettings is what the database's routines can do to settings.
-type routineSettings struct {
-	catalogRevision uint64
-	// assignedNames are the custom parameters that their SET commands and clauses name. computesName is set if one may assign another.
-	assignedNames []string
-	computesName  bool
-	// nativeCallers has the names of the volatile C functions, such as set_limit, and of the routines that can call one.
-	nativeCallers map[statement.TokenHash]bool
-}
-
-type routineCache struct {
-	current atomic.Pointer[routineSettings]
-	// loading serializes the reads of the catalog.
-	loading sync.Mutex
-}
-
-const listRoutinesSQL = `
-	SELECT convert_to(proname, getdatabaseencoding()), lanname IN ('c', 'internal') AND provolatile = 'v',
-		convert_to(concat_ws(' ', CASE WHEN lanname NOT IN ('c', 'internal') THEN prosrc END, pg_get_function_sqlbody(p.oid),
-			(SELECT string_agg(';set ' || split_part(clause, '=', 1) || ' = 1', ' ') FROM unnest(proconfig) clause)), getdatabaseencoding())
-	FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-	WHERE p.oid >= 16384 AND pronamespace NOT IN ('slipstream'::regnamespace, 'pg_catalog'::regnamespace)
-		AND prorettype <> 'trigger'::regtype`
-
-// loadRoutines returns nil after an error.
-func (s *session) loadRoutines() *routineSettings {
-	cache, catalogRevision := &s.server.routers.routines, s.server.config.Publisher.CatalogRevision()
-	current := cache.current.Load()
-	if current != nil && current.catalogRevision >= catalogRevision {
-		return current
-	}
-	var err error
-	s.poller.RunBlocking(func() {
-		cache.loading.Lock()
-		defer cache.loading.Unlock()
-		if current = cache.current.Load(); current == nil || current.catalogRevision < catalogRevision {
-			if current, err = s.server.catalog.readRoutines(catalogRevision); err == nil {
-				cache.current.Store(current)
-			}
-		}
-	})
-	if err != nil {
-		s.fail(errChangedDefinition)
-		s.server.failures.Warn(s.server.config.Logger, "could not read the routines for a router's session", err)
-		return nil
-	}
-	return current
-}
-
-func (c *catalog) readRoutines(catalogRevision uint64) (routines *routineSettings, err error) {
-	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
-		routines = &routineSettings{catalogRevision: catalogRevision, nativeCallers: map[statement.TokenHash]bool{}}
-		callers := map[statement.TokenHash][]statement.TokenHash{}
-		var reached []statement.TokenHash
-		var name, source []byte
-		var isVolatileNative bool
-		rows, _ := conn.Query(ctx, listRoutinesSQL)
-		_, err := pgx.ForEachRow(rows, []any{&name, &isVolatileNative, &source}, func() error {
-			routines.addAssignments(source)
-			nameWords := statement.AppendWords(nil, name)
-			if isVolatileNative {
-				reached = append(reached, nameWords...)
-			}
-			for _, word := range statement.CompactWords(statement.AppendWords(nil, source)) {
-				callers[word] = append(callers[word], nameWords...)
-			}
-			return nil
-		})
-		for ; len(reached) > 0; reached = reached[1:] {
-			if word := reached[0]; !routines.nativeCallers[word] {
-				routines.nativeCallers[word], reached = true, append(reached, callers[word]...)
-			}
-		}
-		return err
-	})
-	return routines, err
-}
-
-func (r *routineSettings) reachesNativeCode(query *statement.Statement) bool {
-	return slices.ContainsFunc(query.Words, func(word statement.TokenHash) bool { return r.nativeCallers[word] })
-}
-
-func (r *routineSettings) addAssignments(source []byte) {
-	var effects statement.SessionEffects
-	effects.AddCode(string(source))
-	r.computesName = r.computesName || effects.HiddenState&statement.HiddenUnusualName != 0
-	for name := range effects.AssignedNames {
-		if len(r.assignedNames) <= statement.MaxPlaceholderCount && !slices.Contains(r.assignedNames, name) {
-			r.assignedNames = append(r.assignedNames, name)
-		}
-	}
 }

@@ -43,10 +43,10 @@ type connection struct {
 	parameters   parameterSet
 	// owner is the session whose requests alone have changed the connection since it got that session's state, or nil.
 	owner *session
+	// attachedKey identifies the session of the latest Attach that the gateway has accepted.
+	attachedKey pgwire.CancelKey
 	// privateState, unless it is nil, belongs to the only session that may use the connection.
 	privateState *sessionState
-	// hasChangedFormats is set if a report since the last restoreState has satisfied haveOtherFormats.
-	hasChangedFormats bool
 	// outageStaleness is the value of the latest routerlink.TypeOutage.
 	outageStaleness time.Duration
 	// waitingAt is when the monitor last saw the gateway wait for a snapshot, in nanoseconds since processStart.

@@ -140,7 +140,7 @@ func (e *exchange) readMessage() ([]byte, error) {
 		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 		switch message[0] {
 		case routerlink.TypeAttached:
-			e.isAttaching = false
+			e.isAttaching, c.attachedKey = false, e.session.cancelKey
 		case routerlink.TypePosition:
 			e.point = routerlink.ReadPoint(&fields)
 		case routerlink.TypeExternalEffect:
@@ -158,7 +158,6 @@ func (e *exchange) readMessage() ([]byte, error) {
 			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
 				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
 			}
-			c.hasChangedFormats = c.hasChangedFormats || e.report.HasSettings && haveOtherFormats(c.state.settings.Value(), e.report.Settings)
 			if c.state.apply(&e.report); e.report.IsPrivate {
 				c.privateState = &e.session.state
 			}

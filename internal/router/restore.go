@@ -22,6 +22,7 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	if attach.Client = s.peer.GetAddrPort(); s.primary != nil {
 		s.addConditions(&attach)
 	}
+	attach.IsSameSession = s.connection.attachedKey == s.cancelKey
 	return attach.AppendMessage(output)
 }
 
@@ -35,16 +36,14 @@ func (s *session) restoreState() error {
 		defer func() { prefix = nil }()
 		return s.runHiddenRequest(append(prefix, messages...), len(prefix) > 0)
 	}
-	// PL/pgSQL keeps the constants that it has parsed under the previous session's formats.
-	hasOtherConstants := c.hasChangedFormats || haveOtherFormats(c.state.settings.Value(), s.state.settings.Value())
-	if hasOtherConstants {
+	// A gateway discards the plans of other settings itself, unless it is of a release that has yet to be upgraded.
+	if !c.replica.acceptsConditions.Load() {
 		if refusal, err := run(pgwire.AppendMessage(nil, 'Q', "DISCARD PLANS", pgwire.Terminator)); err != nil {
 			return err
 		} else if refusal != nil {
 			return &fault{kind: routing.FaultLost, cause: refusal}
 		}
 	}
-	defer func() { c.hasChangedFormats = false }() // The assignments below precede every call of a function.
 	// A replica can have analyzed any copy again under the formats of the present session or of the previous one.
 	settings := s.span.statements.settings
 	hasSameFormats := func(own *preparedStatement) bool { return len(listDifferingFormats(own.settings, settings)) == 0 }

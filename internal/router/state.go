@@ -54,26 +54,17 @@ func (s *sessionState) setStatementHash(statementHash uint64) {
 	s.statementHash = statementHash
 }
 
-// canReplace reports whether a connection with the state other can get this one. No command removes a placeholder.
+// canReplace reports whether a connection with the state other can get this one. No command removes a placeholder,
+// or parses a compiled function again under another standard_conforming_strings.
 func (s *sessionState) canReplace(other *sessionState) bool {
 	if s.settings == other.settings {
 		return true
 	}
-	own := s.settings.Value().Decode()
-	return !slices.ContainsFunc(other.settings.Value().Decode(), func(setting routerlink.Setting) bool {
+	const stringSyntax = "standard_conforming_strings"
+	own, present := s.settings.Value().Decode(), other.settings.Value().Decode()
+	return getSettingValue(own, stringSyntax) == getSettingValue(present, stringSyntax) && !slices.ContainsFunc(present, func(setting routerlink.Setting) bool {
 		return setting.IsPlaceholder && findSetting(own, setting.Name) == nil
 	})
-}
-
-// haveOtherFormats reports whether a constant can have different values under a and b.
-// PostgreSQL itself analyzes a statement again for another role or search path.
-func haveOtherFormats(a, b routerlink.Settings) bool {
-	selectFormats := func(settings routerlink.Settings) []routerlink.Setting {
-		return slices.DeleteFunc(settings.Decode(), func(setting routerlink.Setting) bool {
-			return !setting.AffectsAnalysis() || slices.Contains([]string{"role", "session_authorization", "search_path"}, setting.Name)
-		})
-	}
-	return a != b && !slices.Equal(selectFormats(a), selectFormats(b))
 }
 
 func findSetting(settings []routerlink.Setting, name string) *routerlink.Setting {

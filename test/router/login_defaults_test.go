@@ -33,7 +33,7 @@ func testSessionKeepsLoginDefaults(t *testing.T, f *fleet) {
 		expectOnBoth(later, "green 7s 4MB a b")
 		expectOnBoth(earlier, "blue, public 0 5MB a b")
 	}
-	earlier.expect("SET search_path = other; RESET search_path; SET app.region = ''", "I")
+	earlier.queryValue("SET search_path = other; RESET search_path; SET app.region = ''")
 	f.ExecPrimary(t, "ALTER ROLE app RESET search_path; ALTER ROLE app RESET lock_timeout; ALTER ROLE app RESET app.region")
 	expectOnBoth(stating, "green 8s 4MB a b")
 	expectOnBoth(earlier, "blue, public 0 5MB ")

@@ -11,15 +11,11 @@ import (
 
 // pendingGenerators have found a bug that is still open. The flag -pending runs them.
 var pendingGenerators = []string{
-	"placeholders",
-	"cached plans",
 	"statements",
 	"migrations",
 	"statements in code",
 	"locks",
-	"closed cursors",
 	"faults",
-	"hidden seed",
 }
 
 // oracleFixture has the objects that no episode changes.

@@ -196,8 +196,8 @@ func testPinning(t *testing.T, f *fleet) {
 	released.expect("SELECT 1", "1 I")
 
 	for _, command := range []string{
-		"DECLARE held CURSOR WITH HOLD FOR TABLE item", "SELECT FROM setseed(0.5)", "DO $$BEGIN SET app.unknown = 1; END$$",
-		"SELECT FROM evaluate('SET app.unknown = 1')", "DO $$BEGIN EXECUTE 'PREPARE inner_statement AS SELECT 1'; END$$",
+		"DECLARE held CURSOR WITH HOLD FOR TABLE item", "SELECT FROM setseed(0.5)", "DO $$BEGIN SET app.größe = 1; END$$",
+		"SELECT FROM evaluate('SET app.größe = 1')", "DO $$BEGIN EXECUTE 'PREPARE inner_statement AS SELECT 1'; END$$",
 		"SELECT FROM script, evaluate(sql) WHERE id = 3", "SELECT FROM evaluate('PREP' || 'ARE inner_statement AS SELECT 1')",
 	} {
 		f.useOnly(t, 0)

@@ -8,6 +8,12 @@ import (
 // printedDigitCount is the number of significant digits with which PostgreSQL prints a parameter of type real.
 const printedDigitCount = 6
 
+// MayBeReal reports whether value can be one of the assignedValues of RestorePrecision.
+func MayBeReal(value string) bool {
+	_, err := strconv.ParseFloat(value, 64)
+	return err == nil
+}
+
 // RestorePrecision replaces a value that PostgreSQL has rounded with the first of assignedValues that it prints alike.
 // It returns false if digits may be lost that can change a result, which those of a built-in parameter cannot.
 func (s *Setting) RestorePrecision(assignedValues ...string) (isExact bool) {

@@ -200,6 +200,8 @@ type Attach struct {
 	// since it was last known to be in the primary's history.
 	Seen    Point
 	SeenAge time.Duration
+	// IsSameSession is set if the connection's previous Attach was of this session.
+	IsSameSession bool
 	// IsFailed starts the session in a failed transaction.
 	IsFailed bool
 	// Interruption, unless it is nil, starts the session in a transaction whose next statement gets this error.
@@ -226,7 +228,7 @@ func (a Attach) appendAs(output []byte, messageType byte) []byte {
 	message := binary.BigEndian.AppendUint64(a.Seen.appendFields(beginMessage(output, messageType)), uint64(a.SeenAge))
 	address := a.Client.Addr().As16()
 	message = binary.BigEndian.AppendUint16(append(message, address[:]...), a.Client.Port())
-	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil, a.IsWriteOptional, a.PrefersPrimary))
+	message = append(message, encodeFlags(a.IsFailed, a.Interruption != nil, a.IsWriteOptional, a.PrefersPrimary, a.IsSameSession))
 	if a.Interruption != nil {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
 	}
@@ -244,7 +246,7 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 	copy(address[:], fields.ReadBytes(len(address)))
 	attach.Client = netip.AddrPortFrom(netip.AddrFrom16(address).Unmap(), uint16(fields.ReadUint16()))
 	var hasInterruption bool
-	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption, &attach.IsWriteOptional, &attach.PrefersPrimary); hasInterruption {
+	if decodeFlags(fields.ReadUint8(), &attach.IsFailed, &hasInterruption, &attach.IsWriteOptional, &attach.PrefersPrimary, &attach.IsSameSession); hasInterruption {
 		attach.Interruption = &pgwire.Error{Code: readString(fields), Message: readString(fields), Hint: readString(fields)}
 	}
 	if len(fields.Rest) > 0 {
