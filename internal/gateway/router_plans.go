@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -111,6 +112,8 @@ func (s *session) prepareRoutedQuery(query *statement.Statement, found statement
 		for _, assignment := range query.Assignments {
 			if assignment.Name.IsKnown {
 				r.notePlanAssignment(statement.LowerASCII(assignment.Name.Value))
+			} else if s.definitionIndex.graph.namesDefinition(query.Words) { // The store's report would follow the use of its plans.
+				reached.effects |= assignsPlanSetting
 			}
 		}
 	}
@@ -127,6 +130,12 @@ func (s *session) prepareRoutedQuery(query *statement.Statement, found statement
 	s.prepareRoutedPlanning()
 	r.plans.haveImmutableCalls = r.plans.haveImmutableCalls || reached.effects&callsImmutableFunction != 0
 	return true
+}
+
+func (g definitionGraph) namesDefinition(words []statement.TokenHash) bool {
+	return slices.ContainsFunc(words, func(word statement.TokenHash) bool {
+		return slices.ContainsFunc(g.byWord[word], func(node *definitionNode) bool { return node.state != nil })
+	})
 }
 
 // noteReachedState records what a query can leave in the backend through definitions.
@@ -149,7 +158,7 @@ func (s *session) noteReachedState(reached reachedState) {
 	r.hasRunNativeCode = r.hasRunNativeCode || effects&runsNativeCode != 0
 	r.functions.haveBackslashes = r.functions.haveBackslashes || effects&hasBackslash != 0
 	r.hasUnknownPlaceholder = r.hasUnknownPlaceholder || effects&assignsUnusualName != 0
-	r.isPrivate = r.isPrivate || effects&declaresAmbiguousType != 0
+	r.isPrivate = r.isPrivate || effects&(declaresAmbiguousType|runsNativeCode) != 0
 	s.hasRandomSeed = s.hasRandomSeed || effects&seedsGenerator != 0
 }
 

@@ -19,7 +19,7 @@ type stateEffects uint16
 
 const (
 	seedsGenerator stateEffects = 1 << iota
-	// runsNativeCode is set by a volatile function in C, which can assign a parameter without a report.
+	// runsNativeCode is set by a volatile function in C, which can assign a parameter without a report, or keep anything in its library.
 	runsNativeCode
 	// callsImmutableFunction is set by a function that is not built in, and whose result a plan can keep.
 	callsImmutableFunction
@@ -140,8 +140,8 @@ func buildRoutineIndex(definitions *effectIndex, schemaCounts map[string]int) *r
 				for _, oid := range node.referencedOIDs {
 					found = found.add(index.byOwner[oid])
 				}
-				if byWord := index.byWord[node.nameWord].add(found); found != index.byOwner[owner] || byWord != index.byWord[node.nameWord] {
-					index.byOwner[owner], index.byWord[node.nameWord], isChanged = found, byWord, true
+				if byWord := index.byWord[node.nameToken].add(found); found != index.byOwner[owner] || byWord != index.byWord[node.nameToken] {
+					index.byOwner[owner], index.byWord[node.nameToken], isChanged = found, byWord, true
 				}
 			}
 		}

@@ -38,6 +38,7 @@ const handOverFixture = `
 	CREATE FUNCTION call_as_tenant() RETURNS int STABLE SET app.clause = 'demo' RETURN 1;
 	CREATE VIEW tenant_view AS SELECT call_as_tenant();
 	CREATE FUNCTION shuffle() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM setseed(0.5); END';
+	CREATE FUNCTION "перемешать"() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM setseed(0.5); END';
 	CREATE VIEW seeding AS SELECT setseed(0.5)::text;
 	CREATE VIEW strict_search AS SELECT set_limit(0.9);
 	GRANT SELECT ON tenant_view, seeding, strict_search TO PUBLIC;
@@ -54,6 +55,7 @@ func TestBackendHandOver(t *testing.T) {
 		namedTest{"hidden table", testPlanFindsHidingTable},
 		namedTest{"compiled functions", testFunctionsAreCompiledForOwnSession},
 		namedTest{"tenants", testTenantsShareConnection},
+		namedTest{"native code", testNativeCodeKeepsBackend},
 		namedTest{"settings", testUnusualSettingsFollow},
 		namedTest{"seed", testSeedPins},
 		namedTest{"closed cursors", testClosedCursorEndsPin},
@@ -86,6 +88,7 @@ func testPlansHaveOwnSettings(t *testing.T, f *fleet) {
 		"BEGIN; SET LOCAL TIME ZONE 9; " + read + "; COMMIT",
 		`BEGIN; SELECT set_config(key, value, true) FROM json_each_text('{"TimeZone": "9"}'); ` + read + "; COMMIT",
 		"SELECT call_with('Time' || 'Zone', '9')",
+		"SELECT set_config('Time' || 'Zone', '9', true), get_constants()",
 		"SELECT call_in_tokyo()",
 	} {
 		plain, assigning := f.connect(t), f.connect(t)
@@ -161,6 +164,14 @@ func testTenantsShareConnection(t *testing.T, f *fleet) {
 	}
 }
 
+func testNativeCodeKeepsBackend(t *testing.T, f *fleet) {
+	first, second := f.connect(t), f.connect(t)
+	backend := first.queryValue("SELECT set_limit(0.3), pg_backend_pid()")
+	if other := second.queryValue("SELECT pg_backend_pid()"); other == backend {
+		t.Error("another client has got a backend that has run a volatile function in C")
+	}
+}
+
 func testUnusualSettingsFollow(t *testing.T, f *fleet) {
 	longName := strings.Repeat("a", 40) + "." + strings.Repeat("b", 70)
 	for _, test := range []struct{ command, query, expected string }{
@@ -190,7 +201,7 @@ func testUnusualSettingsFollow(t *testing.T, f *fleet) {
 
 func testSeedPins(t *testing.T, f *fleet) {
 	expected := f.connectDirectly(t).queryValue("SELECT FROM setseed(0.5); SELECT random()")
-	for _, command := range []string{"SELECT shuffle()", "TABLE seeding", "SELECT set_config('SEED', '0.5', false)",
+	for _, command := range []string{"SELECT shuffle()", "SELECT перемешать()", "TABLE seeding", "SELECT set_config('SEED', '0.5', false)",
 		"SELECT evaluate('SELECT set' || 'seed(0.5)')", "SELECT evaluate('SELECT shuf' || 'fle()')"} {
 		owner := f.connect(t)
 		owner.queryValue(command)
