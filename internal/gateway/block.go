@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -409,7 +410,8 @@ func (s *session) replayPrologue() bool {
 	return !s.hasError
 }
 
-var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1,10}$`)
+// snapshotIDPattern matches the store's own identifier, followed by slipstream.get_snapshot_suffix.
+var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1,10}(-[0-9]{1,19})$`)
 
 // importClientSnapshot runs SET TRANSACTION SNAPSHOT. Only a snapshot that a session of this
 // gateway exported can be imported: its position and freshness are known, and barriers cover it.
@@ -438,7 +440,7 @@ func (s *session) importClientSnapshot(snapshotID string) {
 		s.fail(s.noteRefusal(err))
 		return
 	}
-	s.openReadingBlock(next, snapshotID)
+	s.openReadingBlock(next, snapshotID[:strings.LastIndexByte(snapshotID, '-')])
 }
 
 // verifyBlock checks what the block's queries may have done inside functions, and reads the settings.

@@ -146,16 +146,17 @@ func (c *catalog) findStrongLockers() (processIDs []uint32, err error) {
 }
 
 // findTransaction returns the backend that runs a virtual transaction, or zero. The arguments are
-// the two hexadecimal numbers that start a snapshot identifier.
-func (c *catalog) findTransaction(backendNumber, localTransactionID string) (processID uint32, err error) {
+// the two hexadecimal numbers that start a snapshot identifier, and its suffix, which must be this store's.
+func (c *catalog) findTransaction(backendNumber, localTransactionID, suffix string) (processID uint32, err error) {
 	number, numberErr := strconv.ParseUint(backendNumber, 16, 32)
 	localID, localIDErr := strconv.ParseUint(localTransactionID, 16, 32)
 	if err := errors.Join(numberErr, localIDErr); err != nil {
 		return 0, err
 	}
-	const sql = `SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND virtualxid = $1 AND virtualtransaction = $1`
+	const sql = `SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND virtualxid = $1 AND virtualtransaction = $1
+		AND slipstream.get_snapshot_suffix() = $2`
 	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
-		return ignoreNoRows(conn.QueryRow(ctx, sql, fmt.Sprintf("%d/%d", number, localID)).Scan(&processID))
+		return ignoreNoRows(conn.QueryRow(ctx, sql, fmt.Sprintf("%d/%d", number, localID), suffix).Scan(&processID))
 	})
 	return processID, err
 }

@@ -21,7 +21,7 @@ BEGIN
         SELECT oid FROM pg_catalog.pg_proc
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proacl IS NULL
             AND proname ~ '^(pg_logical_emit_message|slipstream_builtin_.*)$'
-            AND proname !~ '^slipstream_builtin_pg_(current_snapshot|stat_get_activity|control_system|get_serial_sequence)$'
+            AND proname !~ '^slipstream_builtin_pg_(current_snapshot|export_snapshot|stat_get_activity|control_system|get_serial_sequence)$'
     LOOP
         EXECUTE pg_catalog.format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', revoked);
         INSERT INTO pg_catalog.pg_init_privs

@@ -290,7 +290,7 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		message, _ := pgwire.FindErrorField(body, 'M')
 		s.fail(&pgwire.Error{Code: pgerrcode.SerializationFailure, Message: fmt.Sprintf("could not import the published snapshot: %s", message), Hint: "Retry the transaction."})
 	}
-	if string(code) == pgerrcode.DeadlockDetected {
+	if routine, _ := pgwire.FindErrorField(body, 'R'); string(routine) == "DeadLockReport" { // A function can raise the same SQLSTATE.
 		s.reportDeadlock(body)
 	}
 	if message, _ := pgwire.FindErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {

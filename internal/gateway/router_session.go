@@ -194,7 +194,23 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	}
 	found := s.block.Load().latestEffects
 	s.noteHiddenAssignments(next, found)
-	return found&preparesStatement == 0 || r.hasExternalState || s.waitForPermit()
+	return s.admitExternalEffects(found)
+}
+
+var linkToken = getNameToken("dblink_exec")
+
+// admitExternalEffects precedes a query with the effects found. Computed SQL can call dblink, but seldom does, so it pins no session.
+func (s *session) admitExternalEffects(found statementEffects) bool {
+	switch r := &s.router; {
+	case r.hasExternalState:
+		return true
+	case found&preparesStatement != 0:
+		r.hasExternalState = s.waitForPermit()
+		return r.hasExternalState
+	case found&computesSQL != 0 && s.definitionIndex.graph.hasToken[linkToken]:
+		return s.waitForPermit()
+	}
+	return true
 }
 
 // waitForPermit ensures that the router knows of a statement that it must never repeat, even if this replica fails during it.
@@ -215,7 +231,6 @@ func (s *session) waitForPermit() bool {
 		s.fail(convertError(err))
 		return false
 	}
-	s.router.hasExternalState = true
 	return true
 }
 

@@ -354,7 +354,7 @@ func (s *Server) terminateBackend(processID uint32) {
 // findExporterLease returns the lease of the session whose transaction exported a snapshot.
 func (s *Server) findExporterLease(snapshotID string) (*snapshot.Lease, error) {
 	if parts := snapshotIDPattern.FindStringSubmatch(snapshotID); parts != nil {
-		processID, err := s.catalog.findTransaction(parts[1], parts[2])
+		processID, err := s.catalog.findTransaction(parts[1], parts[2], parts[3])
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,12 @@ LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok
 -- The built-in function, which the primary may revoke.
 CREATE OR REPLACE FUNCTION slipstream.get_backend_pid() RETURNS int LANGUAGE internal STABLE PARALLEL RESTRICTED AS 'pg_backend_pid';
 
+-- The counters in a snapshot's identifier can be equal on two stores, and a router offers it to each. The suffix tells them apart.
+CREATE OR REPLACE FUNCTION slipstream.get_start_time() RETURNS timestamptz LANGUAGE internal STABLE PARALLEL SAFE AS 'pg_postmaster_start_time';
+CREATE OR REPLACE FUNCTION slipstream.get_snapshot_suffix() RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp
+AS $$SELECT '-' || (extract(epoch FROM slipstream.get_start_time()) * 1000000)::int8$$;
+
 CREATE OR REPLACE FUNCTION slipstream.get_replica_state(field_name text) RETURNS text
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -145,6 +151,7 @@ BEGIN
                     WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
             ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
             ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
+            ('pg_export_snapshot', 'SELECT slipstream_builtin_pg_export_snapshot() || slipstream.get_snapshot_suffix()'),
             ('system_user', $$SELECT nullif(slipstream.get_authentication_method(), 'trust') || ':' || session_user$$),
             ('inet_client_addr', $$SELECT slipstream.get_own_client_field('client_addr')::inet$$),
             ('inet_client_port', $$SELECT slipstream.get_own_client_field('client_port')::int$$),

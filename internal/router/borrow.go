@@ -14,9 +14,6 @@ import (
 	"slipstream/internal/router/routing"
 )
 
-// cancelTimeout bounds the delivery of a cancel request to a replica.
-const cancelTimeout = time.Second
-
 var errReplicaUnusable = errors.New("the replica has stopped serving, or has no connection left for the client")
 
 // chooseReplica waits for a replica that the request has not tried. lastErr is why the last one was of no use.
@@ -182,15 +179,4 @@ func (s *session) discardConnection() {
 		c.replica.connections.discard(c)
 	}
 	s.lastConnection = nil
-}
-
-// cancelRequest serves the client's cancel request, on another goroutine.
-func (s *session) cancelRequest() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isCanceled.Store(true)
-	if c := s.connection; c != nil {
-		network, address := c.getCancelAddress()
-		c.isTainted = pgwire.SendCancelRequest(network, address, c.key, cancelTimeout) != nil || c.isTainted
-	}
 }

@@ -59,6 +59,8 @@ type connection struct {
 	// These are guarded by the mutex of the connectionSet.
 	partition  *partition
 	releasedAt time.Time
+	// isDetached is set once it has lost its slot while it was borrowed.
+	isDetached bool
 	// idleElement is the connection's element in connectionSet.idle, and nil while it is borrowed or closed.
 	idleElement *list.Element
 }

@@ -44,6 +44,8 @@ type exchange struct {
 	report    routerlink.Report
 	point     routerlink.Point
 	lastError *replicaError
+	// hasSignaled is set from signalSession to the next row.
+	hasSignaled bool
 	// pendingSize is the rest of a message of which readMessage has returned a prefix.
 	pendingSize int
 }
@@ -97,14 +99,7 @@ func (e *exchange) sendSegment() error {
 	if err := e.prepareSegment(); err != nil {
 		return err
 	}
-	return e.writeOutput()
-}
-
-func (e *exchange) writeOutput() error {
-	span := e.session.span
-	output := span.output
-	span.output = output[:0]
-	return e.write(output)
+	return e.writeRequest()
 }
 
 func (e *exchange) write(messages []byte) error {
@@ -154,6 +149,9 @@ func (e *exchange) readMessage() ([]byte, error) {
 			}
 		case 'S':
 			c.noteParameter(message)
+		case 'A':
+			e.session.translateNotification(c, message)
+			return message, nil
 		case routerlink.TypeReport:
 			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
 				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
@@ -290,7 +288,20 @@ func (e *exchange) relayResponse(message []byte) error {
 	case '1':
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && hasNamedStatement
 	case 'E':
-		r.delivery.HasError = true
+		if r.delivery.HasError = true; e.lastError.getField('C') == pgerrcode.QueryCanceled {
+			e.session.routing.NoteCancellation()
+		}
+	case 'N':
+		if e.pendingSize == 0 && e.signalSession(message) {
+			e.hasSignaled = true
+			return nil
+		}
+		return e.relayNotice(message)
+	case 'D':
+		if e.hasSignaled {
+			e.hasSignaled = false
+			setResultTrue(message)
+		}
 	case '3':
 		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew
 	case 'C':
@@ -318,6 +329,27 @@ func (e *exchange) relayResponse(message []byte) error {
 			return nil
 		}
 		var err error
+		if message, err = e.readPiece(); err != nil {
+			return err
+		}
+	}
+}
+
+// relayNotice leaves a notice out of the responses' checksum, because its fields differ between servers.
+// The client has received those of a replay's verified part already, in the earlier server's form.
+func (e *exchange) relayNotice(message []byte) (err error) {
+	r := &e.session.span.responses
+	for isNew := !r.isVerifying(); ; {
+		if isNew {
+			r.held = append(r.held, message...)
+		}
+		if len(r.held) > maxHeldSize {
+			e.session.routing.NoteTruncation(true) // No replay could continue in the middle of the notice.
+			err = e.deliverResponses(time.Now())
+		}
+		if err != nil || e.pendingSize == 0 {
+			return err
+		}
 		if message, err = e.readPiece(); err != nil {
 			return err
 		}

@@ -19,7 +19,8 @@ import (
 
 func (s *server) serveClient(socket net.Conn) {
 	client := &session{server: s, socket: socket, client: socket, routing: routing.NewSession()}
-	defer context.AfterFunc(s.stopped, func() { _ = socket.Close() })()
+	// A session whose request is on the primary needs a moment to tell its client that the outcome is unknown.
+	defer context.AfterFunc(s.stopped, func() { time.AfterFunc(2*closeTimeout, func() { _ = socket.Close() }) })()
 	// The handshakes of TLS need a large stack, which an idle session should not keep.
 	loginResult := make(chan error)
 	go func() { loginResult <- s.recoverFromPanic(client.logIn) }()
@@ -27,7 +28,9 @@ func (s *server) serveClient(socket net.Conn) {
 	if err == nil {
 		err = s.recoverFromPanic(client.relayRequests)
 	}
-	client.close(err)
+	if s.recoverFromPanic(func() error { client.close(err); return nil }) != nil {
+		_ = socket.Close()
+	}
 }
 
 // recoverFromPanic keeps one client's input from ending the router.
@@ -91,6 +94,7 @@ func (s *session) logIn() error {
 	s.routing.NoteReport(&routerlink.Report{HasSettings: true, MaxStaleness: c.state.maxStaleness}, time.Now())
 	s.parameters, c.owner = c.parameters, s
 	s.releaseConnection(time.Now())
+	s.roleName = truncateName(startup.Parameters["user"])
 	server.addSession(s)
 	output = s.parameters.appendChanges(append(output, notices...), parameterSet{})
 	if server.config.OutageStaleness > 0 {

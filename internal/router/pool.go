@@ -108,6 +108,8 @@ type connectionSet struct {
 	// reusers has each pool's waiters other than logins, in the same order.
 	reusers map[*pool]*list.List
 	active  map[*connection]struct{}
+	// parked has the borrowed connections that are not active.
+	parked map[*connection]bool
 	// activeTime is the integral of the number of active connections, up to countedAt.
 	activeTime time.Duration
 	countedAt  time.Time
@@ -241,6 +243,10 @@ func (s *connectionSet) releaseSlot(p *pool) {
 func (s *connectionSet) release(c *connection, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if c.isDetached {
+		c.close()
+		return
+	}
 	var replacing *claim
 	element := s.waiters.Front()
 	for range min(s.waiters.Len(), maxSearchLength) {
@@ -275,16 +281,24 @@ func (s *connectionSet) discard(c *connection) {
 	c.close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setActive(c, false, time.Now())
-	s.freeSlot(c.partition)
-	s.grantSlots()
+	s.removeBorrowed(c)
 }
 
 // setParked takes a pinned connection out of the load while its session is idle, or puts it back.
 func (s *connectionSet) setParked(c *connection, isParked bool, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setActive(c, !isParked, now)
+	if c.isDetached {
+		return
+	}
+	if s.setActive(c, !isParked, now); !isParked {
+		delete(s.parked, c)
+		return
+	}
+	if s.parked == nil {
+		s.parked = map[*connection]bool{}
+	}
+	s.parked[c] = true
 }
 
 func (s *connectionSet) setLimit(limit int) {
@@ -424,6 +438,18 @@ func (s *connectionSet) borrow(c *connection, now time.Time) *connection {
 	return c
 }
 
+// removeBorrowed frees the slot of c, unless that has been done.
+func (s *connectionSet) removeBorrowed(c *connection) {
+	if c.isDetached {
+		return
+	}
+	c.isDetached = true
+	s.setActive(c, false, time.Now())
+	delete(s.parked, c)
+	s.freeSlot(c.partition)
+	s.grantSlots()
+}
+
 func (s *connectionSet) unlinkIdle(c *connection) {
 	s.idle.Remove(c.idleElement)
 	index := slices.Index(c.partition.idle, c)
@@ -435,6 +461,7 @@ func (s *connectionSet) removeIdle(c *connection) {
 	c.closeIdle()
 	s.freeSlot(c.partition)
 	c.conn, c.reader, c.state, c.owner = nil, pgwire.MessageReader{}, sessionState{}, nil // An idle session can still refer to c.
+	c.statements = nil
 }
 
 func (s *connectionSet) mayReplace() bool {

@@ -66,7 +66,7 @@ func (s *session) exchangeWithPrimary(index int) (err error) {
 		if withholdsSync {
 			span.output[len(span.output)-pgwire.HeaderSize], end = 'H', endFlush
 		}
-		return e.writeOutput()
+		return e.writeRequest()
 	}
 	if err := e.restoreBeforeGroup(request); err != nil {
 		return err
@@ -143,7 +143,8 @@ func (s *session) startCopy(c *connection, isExtended bool) (stop func() error) 
 	var err error
 	go func() {
 		defer close(finished)
-		if err = s.relayCopyData(c, isExtended); errors.Is(err, errReadInterrupted) {
+		err = s.server.recoverFromPanic(func() error { return s.relayCopyData(c, isExtended) })
+		if errors.Is(err, errReadInterrupted) {
 			err = nil
 		} else if err != nil {
 			c.close()

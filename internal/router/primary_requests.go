@@ -37,6 +37,7 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 		case 'S':
 			c.noteParameter(message)
 		case 'A':
+			s.translateNotification(c, message)
 			if s.span != nil && s.span.responses.hasUndeliveredPart() {
 				s.span.holdNotification(message)
 			} else {

@@ -255,7 +255,7 @@ func (s *session) waitWhileHolding() error {
 	defer s.server.pinnedCount.Add(-1)
 	c, result := s.primary.held, make(chan error, 1)
 	go func() {
-		err := s.relayNotifications(c)
+		err := s.server.recoverFromPanic(func() error { return s.relayNotifications(c) })
 		if err != nil {
 			s.interruptRead()
 		}
@@ -293,6 +293,7 @@ func (s *session) relayNotifications(c *connection) error {
 		if err == nil && message[0] == 'S' {
 			c.noteParameter(message)
 		} else if err == nil {
+			s.translateNotification(c, message)
 			err = s.relayAsynchronousMessage(message)
 		}
 		if err != nil {

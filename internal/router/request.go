@@ -37,8 +37,13 @@ func (s *session) serveRequest() error {
 	for index := len(s.span.requests) - 1; ; index = 0 {
 		err := s.runAttempt(index)
 		failed, isFault := errors.AsType[*fault](err)
-		if !isFault {
+		switch {
+		case errors.Is(err, errShutdown) && s.span != nil && s.routing.HasReachedPrimary():
+			return s.reportPrimaryLoss(err, true)
+		case !isFault:
 			return err
+		case s.hasClientLeft.Load():
+			return errClientLeft
 		}
 		wasOnPrimary := s.routing.IsOnPrimary() && failed.action != routing.ActionPrimary
 		if failed.action == routing.ActionContinue {
@@ -67,7 +72,7 @@ func (s *session) serveRequest() error {
 				return failed.cause
 			}
 			if wasOnPrimary {
-				return explainPrimaryLoss(failed.cause, failed.kind == routing.FaultLost)
+				return s.reportPrimaryLoss(failed.cause, failed.kind == routing.FaultLost)
 			}
 			return &pgwire.Error{Code: pgerrcode.AdminShutdown, Hint: "Connect again.", Message: fmt.Sprintf(
 				"terminating connection because the session has state that cannot move to another replica: %v", failed.cause)}

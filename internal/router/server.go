@@ -150,6 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	s.stopped = innerCtx
 	group.Go(func() error { return adminServer.Serve(innerCtx) })
 	group.Go(func() error { return s.discoverReplicas(innerCtx) })
+	group.Go(func() error { return s.watchSockets(innerCtx) })
 	if s.primary != nil {
 		group.Go(func() error { return s.closeFormerPrimaries(innerCtx) })
 		group.Go(func() error { return s.closeUnusedPrimaryConnections(innerCtx) })

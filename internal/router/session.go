@@ -38,6 +38,7 @@ type session struct {
 	reader         pgwire.MessageReader
 	peer           pgwire.Peer
 	cancelKey      pgwire.CancelKey
+	roleName       string
 	pool           *pool
 	// isCounted is set if the server's clientCount includes the session, and isParked if its pinnedCount does.
 	isCounted, isParked bool
@@ -63,8 +64,14 @@ type session struct {
 	dialect           statement.Dialect
 	dialectParameters parameterSet
 
-	// isCanceled is set from a cancel request to the next group.
-	isCanceled atomic.Bool
+	// requestNumber is odd while the session serves a request. watchedNumber is its value at the watchdog's latest check.
+	requestNumber atomic.Uint64
+	watchedNumber uint64
+	// isCanceled is set from a cancel request to the next request that the client sends after a response.
+	// cancelsNextRequest is set if the client had sent that one already.
+	isCanceled, cancelsNextRequest atomic.Bool
+	// hasClientLeft and isTerminated end the session at its next read from the client.
+	hasClientLeft, isTerminated atomic.Bool
 	// isReadInterrupted makes peekMessage return errReadInterrupted instead of waiting.
 	isReadInterrupted atomic.Bool
 	mutex             sync.Mutex
@@ -90,7 +97,9 @@ func (s *session) relayRequests() error {
 			continue
 		}
 		if err == nil {
+			s.requestNumber.Add(1)
 			err = s.serveRequest()
+			s.requestNumber.Add(1)
 		}
 		if err == nil {
 			err = s.finishSplit()
@@ -152,8 +161,8 @@ func (s *session) beginRequest() {
 	if s.span == nil {
 		s.span = newSpan(s.routing.Status(), &s.statements, s.parameters)
 	}
-	if s.span.isAtGroupStart() {
-		s.isCanceled.Store(false)
+	if requests := s.span.requests; s.span.isAtGroupStart() || len(requests) > 0 && requests[len(requests)-1].end == endFlush {
+		s.isCanceled.Store(s.cancelsNextRequest.Swap(false))
 	}
 	if s.span.isFull(s.routing.CanMoveToPrimary()) {
 		s.routing.NoteTruncation(s.span.truncate())
@@ -163,7 +172,15 @@ func (s *session) beginRequest() {
 
 // peekMessage waits for the header of the client's next message.
 func (s *session) peekMessage() (messageType byte, size int, err error) {
-	for len(s.reader.Unread()) < pgwire.HeaderSize {
+	for {
+		switch {
+		case s.isTerminated.Load():
+			return 0, 0, errTerminated
+		case s.hasClientLeft.Load():
+			return 0, 0, errClientLeft
+		case len(s.reader.Unread()) >= pgwire.HeaderSize:
+			return s.reader.Unread()[0], pgwire.GetMessageSize(s.reader.Unread()), nil
+		}
 		if s.span == nil && s.routing.Status() == 'I' && s.server.isDraining.Load() {
 			return 0, 0, errShutdown
 		}
@@ -176,7 +193,6 @@ func (s *session) peekMessage() (messageType byte, size int, err error) {
 			return 0, 0, err
 		}
 	}
-	return s.reader.Unread()[0], pgwire.GetMessageSize(s.reader.Unread()), nil
 }
 
 // interruptRead sets the flag before the deadline, and peekMessage tests it after it has cleared that, so the wakeup is not lost.
@@ -263,6 +279,8 @@ func (s *session) close(cause error) {
 	response, _ := errors.AsType[*replicaError](cause)
 	switch fatal := convertError(cause); {
 	case s.span != nil && s.span.responses.isInMessage: // The client would take an error for the rest of a row.
+	case errors.Is(cause, errOutcomeReported):
+		_, _ = s.client.Write(errAfterUnknownOutcome.AppendResponse(nil, "FATAL"))
 	case response != nil && !response.isError():
 		_, _ = s.client.Write(response.message)
 	case fatal != nil:

@@ -55,24 +55,29 @@ func (e *exchange) prepareSegment() error {
 	span := e.session.span
 	tracker := &span.statements
 	for isFirstReady := false; !span.isSkipping; {
-		var unmet []requirement
-		if span.output, e.unsent, unmet = tracker.appendMessages(span.output, e.unsent, isFirstReady); unmet == nil {
-			return nil
+		var refusal *replicaError
+		var err error
+		if e.session.isCanceled.Load() {
+			refusal, err = errCanceledResponse, e.failOnServer(&hiddenRequest{})
+		} else {
+			var unmet []requirement
+			if span.output, e.unsent, unmet = tracker.appendMessages(span.output, e.unsent, isFirstReady); unmet == nil {
+				return nil
+			}
+			if tracker.hasPendingMessages() {
+				span.output = pgwire.AppendMessage(span.output, 'H')
+				return nil
+			}
+			var isAnswered bool
+			if isAnswered, err = e.answerDescribe(); !isAnswered {
+				tracker.isInGroup = true
+				refusal, err = e.meetRequirements(unmet)
+			}
+			isFirstReady = !isAnswered
 		}
-		if tracker.hasPendingMessages() {
-			span.output = pgwire.AppendMessage(span.output, 'H')
-			return nil
-		}
-		if isAnswered, err := e.answerDescribe(); err != nil {
-			return err
-		} else if isFirstReady = !isAnswered; isAnswered {
-			continue
-		}
-		tracker.isInGroup = true
-		refusal, err := e.meetRequirements(unmet)
 		if err == nil && refusal != nil {
 			span.isSkipping, e.lastError = true, refusal
-			if e.unsent[0] == 'Q' { // The server would skip it, and send no ReadyForQuery.
+			if e.unsent[0] == 'Q' || e.unsent[0] == 'F' { // The server would skip it, and send no ReadyForQuery.
 				e.unsent = pgwire.AppendMessage(nil, 'S')
 			}
 			err = e.relayResponse(refusal.message)
@@ -232,9 +237,7 @@ func (e *exchange) restoreCopy(request *hiddenRequest, name string, own *prepare
 	}
 	if !own.acceptsDescription(&response.description, tracker.dialect) {
 		request.addClose(name)
-		request.addDescribe(name) // It fails, and the transaction with it.
-		_, err := e.runHidden(request, 'H')
-		return errChangedTypes, err
+		return errChangedTypes, e.failOnServer(request)
 	}
 	if !own.description.isKnown {
 		own.description = response.description

@@ -11,10 +11,6 @@ import (
 
 // pendingGenerators have found a bug that is still open. The flag -pending runs them.
 var pendingGenerators = []string{
-	"statements",
-	"migrations",
-	"statements in code",
-	"locks",
 	"faults",
 }
 

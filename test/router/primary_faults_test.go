@@ -98,7 +98,8 @@ func TestWritesFollowARestartAndAFailover(t *testing.T) {
 	open.expect("BEGIN; "+increment, "4 T")
 
 	primary.Kill()
-	open.expect("COMMIT", "!08007 closed")
+	open.expect("COMMIT", "!08007 E")
+	open.expectResponse("the end of the session", "!57P01 closed")
 	testsupport.RequireNoError(t, standby.Start(t.Context()))
 	kept.sendQuery(increment)
 	standby.Promote(t)

@@ -113,7 +113,7 @@ type Session struct {
 }
 
 type span struct {
-	// isTruncated is set if the router has dropped some of its requests.
+	// isTruncated is set if the router has dropped some of its requests, or must not repeat one.
 	isTruncated bool
 	// isPinned is that of the latest delivered report. Only a replay can then reproduce the session's state.
 	isPinned          bool
@@ -162,6 +162,12 @@ func (s *Session) NoteTruncation(includesGroup bool) {
 	s.span.isTruncated, s.group.isTruncated = true, s.group.isTruncated || includesGroup
 }
 
+// HasReachedPrimary reports whether the primary may have received one of the span's requests.
+func (s *Session) HasReachedPrimary() bool { return s.span.hasReachedPrimary }
+
+// NoteCancellation records that one of the span's statements has been canceled, which no replay may run again.
+func (s *Session) NoteCancellation() { s.span.isTruncated = true }
+
 // NoteExternalEffect must precede the permit for such a statement.
 func (s *Session) NoteExternalEffect() { s.span.hasExternalEffect = true }
 
@@ -206,7 +212,7 @@ func (s *Session) NoteReport(report *routerlink.Report, now time.Time) {
 func (s *Session) FinishGroup(status byte) {
 	if s.status, s.group = status, (group{}); status == 'I' {
 		s.LeavePrimary()
-		s.isPinned, s.span = s.span.isPinned || s.span.hasExternalEffect, span{}
+		s.isPinned, s.span = s.span.isPinned, span{}
 	}
 }
 
