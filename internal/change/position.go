@@ -125,6 +125,8 @@ type Lineage struct {
 	ResetTime int64 `json:"reset_time,omitempty"`
 	// PastRuns has the latest first.
 	PastRuns []PastRun `json:"past_runs,omitempty"`
+	// HiddenFrom, unless it is zero, is the first commit that the primary may not show yet, because it awaits a synchronous standby.
+	HiddenFrom Position `json:"hidden_from,omitempty"`
 }
 
 // CheckPosition returns an error that wraps ErrHistory unless position, read on history,

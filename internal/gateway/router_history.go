@@ -24,7 +24,7 @@ type History struct {
 }
 
 func (h History) getPoint(position change.Position) routerlink.Point {
-	return routerlink.Point{History: h.History, Position: position, StartTime: h.StartTime, ResetTime: h.ResetTime}
+	return routerlink.Point{History: h.History, Position: position, StartTime: h.StartTime, ResetTime: h.ResetTime, HiddenFrom: h.HiddenFrom}
 }
 
 // waitForLineage gives the replica time to learn of a restart or a failover of the primary, after which the session has written.

@@ -25,11 +25,12 @@ const lineageFileName = "lineage.json"
 
 // savedLineage is the change.Lineage whose commits the store may have, for a start without a relay.
 type savedLineage struct {
-	History   change.History   `json:"history"`
-	Forks     []change.Fork    `json:"forks,omitempty"`
-	StartTime int64            `json:"start_time"`
-	ResetTime int64            `json:"reset_time,omitempty"`
-	PastRuns  []change.PastRun `json:"past_runs,omitempty"`
+	History    change.History   `json:"history"`
+	Forks      []change.Fork    `json:"forks,omitempty"`
+	StartTime  int64            `json:"start_time"`
+	ResetTime  int64            `json:"reset_time,omitempty"`
+	PastRuns   []change.PastRun `json:"past_runs,omitempty"`
+	HiddenFrom change.Position  `json:"hidden_from,omitempty"`
 }
 
 // historyTracker keeps the lineage that apply follows. What a router's session has read elsewhere, and what the replica
@@ -67,7 +68,7 @@ func (h *historyTracker) noteStart(history change.History, seedStatePath string)
 	h.path = filepath.Join(filepath.Dir(seedStatePath), lineageFileName)
 	h.saved = datadir.ReadHint[savedLineage](h.path)
 	lineage := change.Lineage{History: h.saved.History, Forks: h.saved.Forks, StartTime: h.saved.StartTime, ResetTime: h.saved.ResetTime,
-		PastRuns: h.saved.PastRuns}
+		PastRuns: h.saved.PastRuns, HiddenFrom: h.saved.HiddenFrom}
 	if lineage.CheckPosition(history, 0) != nil {
 		lineage = change.Lineage{History: history}
 	}
@@ -75,11 +76,11 @@ func (h *historyTracker) noteStart(history change.History, seedStatePath string)
 	return lineage
 }
 
-// setLineage precedes the records under lineage. It writes to the disk only after a restart or a failover of the primary.
+// setLineage precedes the records under lineage. It writes to the disk only when that changes.
 func (h *historyTracker) setLineage(lineage change.Lineage) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	next := savedLineage{lineage.History, lineage.Forks, lineage.StartTime, lineage.ResetTime, lineage.PastRuns}
+	next := savedLineage{lineage.History, lineage.Forks, lineage.StartTime, lineage.ResetTime, lineage.PastRuns, lineage.HiddenFrom}
 	if !reflect.DeepEqual(next, h.saved) {
 		if h.saved = next; datadir.WriteJSON(h.path, next) != nil {
 			// Without the file, the gateway refuses the sessions that it cannot check. The store reports a failing disk.

@@ -34,10 +34,11 @@ func (n *node) confirmPosition(ctx context.Context, subscription *relay.Subscrip
 	} else if errors.Is(err, fs.ErrNotExist) && n.lostPositionReason == "" {
 		return nil
 	}
-	n.publisher.Withdraw("no relay has confirmed the replica's position since this error: " + n.lostPositionReason)
+	n.withdraw(admin.ReplicaFailed, "no relay has confirmed the replica's position since this error: "+n.lostPositionReason)
 	if err := subscription.WaitUntilAccepted(ctx); err != nil {
 		return err
 	}
+	n.setPhase(admin.ReplicaStarting, "apply is starting")
 	return n.forgetLostPosition()
 }
 

@@ -159,6 +159,13 @@ type Point struct {
 	// StartTime and ResetTime are those of the change.Run that has Position.
 	StartTime int64 `json:"start_time,omitempty"`
 	ResetTime int64 `json:"reset_time,omitempty"`
+	// HiddenFrom is that of the replica's change.Lineage. An Attach omits it.
+	HiddenFrom change.Position `json:"hidden_from,omitempty"`
+}
+
+// MayHide reports whether the primary may not show all commits through position, which must not follow p.Position.
+func (p Point) MayHide(position change.Position) bool {
+	return p.HiddenFrom != 0 && p.HiddenFrom <= position
 }
 
 // GetRun returns the run that has Position.
@@ -168,10 +175,11 @@ func (p Point) GetRun() change.Run {
 
 // AppendMessage appends TypePosition.
 func (p Point) AppendMessage(output []byte) []byte {
-	return finishMessage(binary.BigEndian.AppendUint64(p.appendFields(beginMessage(output, TypePosition)), uint64(p.ResetTime)), len(output))
+	message := binary.BigEndian.AppendUint64(p.appendFields(beginMessage(output, TypePosition)), uint64(p.ResetTime))
+	return finishMessage(binary.BigEndian.AppendUint64(message, uint64(p.HiddenFrom)), len(output))
 }
 
-// appendFields omits ResetTime, which ends each message so that release 4bb018a ignores it.
+// appendFields omits the fields that end a message, where release 4bb018a ignores them.
 func (p Point) appendFields(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(output, p.History.SystemID)
 	output = binary.BigEndian.AppendUint64(output, uint64(p.History.DatabaseOID)<<32|uint64(p.History.Timeline))
@@ -182,7 +190,7 @@ func (p Point) appendFields(output []byte) []byte {
 func ReadPoint(fields *pgwire.FieldReader) Point {
 	point := readPointFields(fields)
 	if len(fields.Rest) > 0 {
-		point.ResetTime = int64(readUint64(fields))
+		point.ResetTime, point.HiddenFrom = int64(readUint64(fields)), change.Position(readUint64(fields))
 	}
 	return point
 }

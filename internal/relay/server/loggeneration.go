@@ -93,8 +93,16 @@ func (f *logGeneration) renameRun(run change.Run, resetTime int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isStreaming && f.lineage.GetRun() == run {
-		f.lineage = f.runs.renameRun(resetTime)
+		renamed := f.runs.renameRun(resetTime)
+		f.lineage.ResetTime, f.lineage.PastRuns = renamed.ResetTime, renamed.PastRuns
 	}
+}
+
+// setHiddenFrom precedes the Append of that commit, so each subscriber reconnects and learns of it first.
+func (f *logGeneration) setHiddenFrom(position change.Position) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lineage.HiddenFrom = position
 }
 
 func (f *logGeneration) stopStreaming() {

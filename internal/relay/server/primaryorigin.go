@@ -58,6 +58,7 @@ type primaryOrigin struct {
 	latest     *latestHistory
 	// checkedRun is that of the latest readLineage.
 	checkedRun change.Run
+	visibility visibilityGate
 
 	// isSetupSettled is set once the set-up is no longer attempted, or a heartbeat has shown that the earlier one suffices.
 	isSetupSettled atomic.Bool
@@ -96,6 +97,7 @@ func newPrimaryOrigin(config Config, directory string, latest *latestHistory) (*
 	return &primaryOrigin{
 		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
 		identity: stored, watermark: watermark, replicaIdentities: identities, latest: latest,
+		visibility: visibilityGate{path: filepath.Join(directory, hiddenFileName)},
 	}, err
 }
 
@@ -224,6 +226,11 @@ func (o *primaryOrigin) Run(ctx context.Context, history change.History, after c
 	defer o.catalogs.commits.forgetSnapshot()
 	o.catalogs.takeovers.reset(o.catalogs)
 	o.sourceStart.Store(&after)
+	if feeding, ok := sink.(feedSink); ok && o.getIdentity().Source == SourceWAL { // On pgoutput, commitChecker waits for each commit.
+		session := primary.NewPeriodicSession(o.config.PrimaryDSN)
+		defer session.Close()
+		sink = o.visibility.attach(ctx, feeding, session)
+	}
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {
 		return o.excludeFormerHost(err)
@@ -421,7 +428,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 			}
 			return errors.Join(sampleErr, settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
 				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn),
-				o.replicaIdentities.Update(ctx, conn, pollInterval))
+				o.visibility.readSetting(ctx, conn), o.replicaIdentities.Update(ctx, conn, pollInterval))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
 			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, deferred tables and slot retention", err)

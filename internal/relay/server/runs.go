@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -132,7 +133,7 @@ func (o *primaryOrigin) confirmRun(ctx context.Context, expected change.Run) err
 		if err == nil && actual != expected {
 			return newRunChangeError(expected, actual)
 		}
-		return err
+		return cmp.Or(err, o.visibility.readSetting(ctx, conn))
 	})
 }
 

@@ -172,7 +172,7 @@ func (s *server) admitSession(ctx context.Context, client *session, firstSeeder 
 		if client.cursor, reply, err = client.feed.openCursor(ctx, client.hello); err != nil {
 			return nil, err
 		}
-		client.primaryRun = reply.Lineage.GetRun()
+		client.lineage = reply.Lineage
 	case wire.PurposeLocate:
 		if s.upstream != nil { // The log that it sends omits the transaction ids.
 			return s.upstream.forwardRequest(ctx, *client.hello)

@@ -27,8 +27,8 @@ type session struct {
 	feed   *logGeneration
 	cursor *changelog.Cursor // nil for a hold
 	pin    *changelog.Pin    // nil unless it is a hold
-	// primaryRun is that of the reply's lineage. Only another reply can tell a subscriber of a new one.
-	primaryRun change.Run
+	// lineage is that of the reply. Only another reply can tell a subscriber of a new run, or of hidden commits.
+	lineage change.Lineage
 
 	creditSignal notify.Signal
 	mutex        sync.Mutex
@@ -161,8 +161,10 @@ func (s *session) sendFrames(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if lineage, _ := s.feed.getLineage(); lineage.StartTime != s.primaryRun.StartTime || lineage.ResetTime != s.primaryRun.ResetTime {
+		if lineage, _ := s.feed.getLineage(); lineage.StartTime != s.lineage.StartTime || lineage.ResetTime != s.lineage.ResetTime {
 			return errors.New("the primary's run has changed")
+		} else if lineage.HiddenFrom != s.lineage.HiddenFrom {
+			return errors.New("a synchronous standby of the primary has stalled or resumed")
 		}
 		count, previousBytes := 0, sentBytes
 		for ; count < len(frames) && sentBytes < creditBytes; count++ {

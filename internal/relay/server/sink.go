@@ -25,6 +25,8 @@ type feedSink struct {
 	lastCommit changelog.Commit
 	// confirmRun fails unless the source's connection belongs to the run of lineage.
 	confirmRun func() error
+	// beforeCommit, if set, precedes the Append of each commit.
+	beforeCommit func(*change.Record)
 }
 
 // GetLastCommit implements source.LogSink.
@@ -41,6 +43,9 @@ func (s feedSink) Append(record *change.Record) error {
 		if err := s.confirmRun(); err != nil {
 			return err
 		}
+	}
+	if s.beforeCommit != nil && record.IsCommit() {
+		s.beforeCommit(record)
 	}
 	if err := f.log.Append(record); err != nil {
 		return err

@@ -123,6 +123,7 @@ func (f Fleet) CheckPrimary(run change.Run, expected change.History) error {
 var (
 	ErrHistoryUnknown = errors.New("no replica has confirmed that the primary has kept what the session has read or written")
 	ErrHistoryLost    = errors.New("the primary may have lost commits that the session has read or written")
+	ErrCommitHidden   = errors.New("it does not show a commit that the session has read, which awaits a synchronous standby")
 )
 
 // CheckPrimaryHistory returns nil if a backend whose login has found origin has all that the session has seen.
@@ -131,11 +132,26 @@ func (s *Session) CheckPrimaryHistory(origin routerlink.Point, fleet Fleet, list
 	if seen.StartTime == run.StartTime && seen.ResetTime > run.ResetTime { // A crash since its login would have ended the backend.
 		run.ResetTime = seen.ResetTime
 	}
-	if s.Seen.Position == 0 || seen.IsSame(run) || s.confirmRun(run, listWitnesses(), now) {
+	if seen.IsSame(run) {
+		return s.checkVisibility(fleet)
+	}
+	if s.Seen.Position == 0 || s.confirmRun(run, listWitnesses(), now) {
 		return nil
 	}
 	if slices.ContainsFunc(fleet, func(r Replica) bool { return r.IsServing && r.Staleness <= outageSilence && r.GetRun().IsSame(run) }) {
 		return ErrHistoryLost
 	}
 	return ErrHistoryUnknown
+}
+
+// checkVisibility returns nil once the primary, which is in the run of Seen, shows all its commits.
+func (s *Session) checkVisibility(fleet Fleet) error {
+	seen := s.Seen
+	if seen.MayHide(seen.Position) && !slices.ContainsFunc(fleet, func(r Replica) bool {
+		return r.IsServing && r.GetRun().IsSame(seen.GetRun()) && r.Position >= seen.Position && !r.MayHide(seen.Position)
+	}) {
+		return ErrCommitHidden
+	}
+	s.Seen.HiddenFrom = 0
+	return nil
 }

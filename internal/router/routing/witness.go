@@ -44,6 +44,7 @@ func (s *Session) confirmRun(target change.Run, witnesses []Witness, now time.Ti
 		run := reached[0]
 		if run.IsSame(target) {
 			s.Seen.History, s.Seen.StartTime, s.Seen.ResetTime, s.SeenAt = target.History, target.StartTime, target.ResetTime, now
+			s.Seen.HiddenFrom = 0 // A later run shows all commits that it has kept.
 			return true
 		}
 		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(w Witness) bool {
