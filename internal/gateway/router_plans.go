@@ -58,9 +58,9 @@ type cachedPlans struct {
 
 // compiledFunctions describes the functions that a routed session's backend may have compiled.
 type compiledFunctions struct {
-	// haveUserTypes is set by declaresUserType, first at catalogRevision.
-	haveUserTypes   bool
-	catalogRevision uint64
+	// haveUserTypes is set by declaresUserType, first at catalogRevision, and haveForeignUserTypes by a later Attach of another session.
+	haveUserTypes, haveForeignUserTypes bool
+	catalogRevision                     uint64
 	// haveBackslashes is set by hasBackslash, and haveForeignBackslashes by a later Attach of another session.
 	haveBackslashes, haveForeignBackslashes bool
 	// loginDialect is the session's before its first statement.
@@ -89,14 +89,14 @@ func (s *session) prepareRoutedPlanning() {
 	if !s.router.isActive() {
 		return
 	}
-	p := &s.router.plans
-	if p.needDiscard {
+	p, catalogRevision := &s.router.plans, s.server.config.Publisher.CatalogRevision()
+	if p.needDiscard || p.areForeign && p.catalogRevision != catalogRevision {
 		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
 		p.noteDiscard()
 		p.hasQueuedDiscard = true
 	}
 	if !p.exist {
-		p.exist, p.catalogRevision = true, s.server.config.Publisher.CatalogRevision()
+		p.exist, p.catalogRevision = true, catalogRevision
 	}
 }
 
@@ -120,12 +120,15 @@ func (s *session) prepareRoutedQuery(query *statement.Statement, found statement
 	if found&computesSQL != 0 || query.Command == statement.CommandDo { // The trace shows its commands only after they have run.
 		reached.effects |= assignsPlanSetting | hasBackslash
 	}
-	if reached.effects&hasBackslash != 0 && s.dialect.BackslashEscapes != r.functions.loginDialect.BackslashEscapes {
-		if r.isPrivate = true; r.functions.haveForeignBackslashes {
-			s.abort(errCompiledFunctions)
-			return false
-		}
+	functions := &r.functions
+	hasOtherSyntax := reached.effects&hasBackslash != 0 && s.dialect.BackslashEscapes != functions.loginDialect.BackslashEscapes
+	hasOtherTypes := reached.effects&declaresUserType != 0 && functions.catalogRevision != s.server.config.Publisher.CatalogRevision()
+	// The router repeats the request on another connection. It cannot for a pinned session, which would end.
+	if (hasOtherSyntax && functions.haveForeignBackslashes || hasOtherTypes && functions.haveForeignUserTypes) && !s.isPinned() {
+		s.abort(errCompiledFunctions)
+		return false
 	}
+	r.isPrivate = r.isPrivate || hasOtherSyntax
 	s.noteReachedState(reached)
 	s.prepareRoutedPlanning()
 	r.plans.haveImmutableCalls = r.plans.haveImmutableCalls || reached.effects&callsImmutableFunction != 0
@@ -217,6 +220,7 @@ func (s *session) handOverBackend(attach routerlink.Attach) bool {
 		s.abort(pgwire.NewError(pgerrcode.ConnectionFailure, "could not discard the plans of the connection's previous session"))
 		return false
 	}
-	p.areForeign, functions.haveForeignBackslashes = p.exist, functions.haveBackslashes
+	p.areForeign = p.exist
+	functions.haveForeignBackslashes, functions.haveForeignUserTypes = functions.haveBackslashes, functions.haveUserTypes
 	return true
 }

@@ -25,10 +25,7 @@ func (s *session) noteEffects(messages []byte) {
 			if bound := s.findStatement(name); bound != nil && !s.connection.statements.isRunnable(name, bound) && !slices.Contains(parsedNames, name) {
 				backend.noteStatement(name, bound.text, dialect)
 			}
-			unbound := backend.unboundAssignments[name]
-			for _, assignment := range statement.BindAssignments(unbound, fields.Rest) {
-				backend.effects.AddAssignment(assignment)
-			}
+			backend.effects.AddBind(backend.unboundAssignments[name], fields.Rest)
 		}
 	}
 	s.noteSequenceUse(backend, messages)

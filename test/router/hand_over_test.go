@@ -108,12 +108,15 @@ func testPlansHaveOwnSettings(t *testing.T, f *fleet) {
 
 func testPlanFindsHidingTable(t *testing.T, f *fleet) {
 	earlier, later := f.connect(t, "search_path=north,public"), f.connect(t, "search_path=north,public")
-	earlier.expect("SELECT count_prices()", "1 I")
-	f.ExecPrimary(t, "CREATE TABLE north.price (amount int PRIMARY KEY); GRANT SELECT ON north.price TO PUBLIC")
-	f.WaitUntilCaughtUp(t)
-	later.expect("SELECT count_prices()", "0 I")
-	f.ExecPrimary(t, "DROP TABLE north.price")
-	f.WaitUntilCaughtUp(t)
+	for _, lastUser := range []*client{earlier, later} {
+		earlier.expect("SELECT count_prices()", "1 I")
+		lastUser.expect("SELECT count(*) FROM item", "1000 I")
+		f.ExecPrimary(t, "CREATE TABLE north.price (amount int PRIMARY KEY); GRANT SELECT ON north.price TO PUBLIC")
+		f.WaitUntilCaughtUp(t)
+		later.expect("SELECT count_prices()", "0 I")
+		f.ExecPrimary(t, "DROP TABLE north.price")
+		f.WaitUntilCaughtUp(t)
+	}
 }
 
 func testFunctionsAreCompiledForOwnSession(t *testing.T, f *fleet) {
@@ -127,6 +130,10 @@ func testFunctionsAreCompiledForOwnSession(t *testing.T, f *fleet) {
 	f.ExecPrimary(t, "ALTER TABLE price ALTER amount TYPE numeric")
 	f.WaitUntilCaughtUp(t)
 	second.expect("SELECT round_price()", "1.5 I")
+	first.expect("SELECT count(*) FROM item", "1000 I") // This time the hand-over precedes the change.
+	f.ExecPrimary(t, "ALTER TABLE price ALTER amount TYPE int")
+	f.WaitUntilCaughtUp(t)
+	first.expect("SELECT round_price()", "2 I")
 
 	first.expect("SELECT measure_tab()", "2 I")
 	second.query("SET standard_conforming_strings = off")

@@ -115,9 +115,12 @@ func testSettingsSurviveTheirBackend(t *testing.T, f *fleet) {
 	bound.expect("BEGIN", "T")
 	bound.send(&pgproto3.Bind{PreparedStatement: "assign", Parameters: [][]byte{[]byte("app.bound"), []byte("x")}}, &pgproto3.Execute{}, &pgproto3.Sync{})
 	bound.expectResponse("set_config with parameters", "x T")
+	bound.send(&pgproto3.Parse{Query: "SELECT FROM evaluate($1)"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("SET app.evaluated = y")}},
+		&pgproto3.Execute{}, &pgproto3.Sync{})
+	bound.expectResponse("SQL as a parameter", "parsed T")
 	bound.expect("COMMIT", "I")
 	f.takePrimarySlot(t)
-	bound.expectOnReplica("current_setting('app.bound')", "x")
+	bound.expectOnReplica("current_setting('app.bound'), current_setting('app.evaluated')", "x y")
 }
 
 func testReadFindsHiddenAssignment(t *testing.T, f *fleet) {
@@ -125,6 +128,14 @@ func testReadFindsHiddenAssignment(t *testing.T, f *fleet) {
 	c.expect(onPrimary("SELECT FROM evaluate(reverse('1 = desrever.ppa TES'))"), "I")
 	c.expect(onReplica, "t I")
 	c.expectOnReplica("current_setting('app.reversed', true)", "1")
+
+	c.expect(onPrimary("SELECT FROM evaluate(reverse('1 = tsol.ppa TES'))"), "I")
+	f.takePrimarySlot(t)
+	var err error
+	if response := c.query("SELECT current_setting('app.lost', true)"); response != "1 I" {
+		err = fmt.Errorf("got %s", response)
+	}
+	testsupport.ExpectKnownIssue(t, "A routed session can lose state that no query shows", "got NULL I", err)
 }
 
 func testHiddenStatePins(t *testing.T, f *fleet) {

@@ -91,7 +91,7 @@ type SessionEffects struct {
 }
 
 // AddStatements includes a client's statements. It returns the calls of set_config that have a parameter as their name or value.
-// The caller passes those to AddAssignment once the parameters are bound.
+// The caller passes those to AddBind.
 func (e *SessionEffects) AddStatements(sql string, dialect Dialect) (unbound []Assignment) {
 	for s := NewScanner(sql, dialect); s.HasNext(); {
 		first, lookahead := s.current, s
@@ -116,7 +116,7 @@ func (e *SessionEffects) AddStatements(sql string, dialect Dialect) (unbound []A
 		}
 		for !s.current.endsStatement() {
 			if s.current.kind == tokenString && len(s.current.text) <= maxInspectedStringSize && !first.isWord("do") {
-				e.addPossibleSQL(s.current)
+				e.addPossibleSQL(s.current.decodeApproximately())
 			}
 			assignment, isAssignment := e.addToken(&s)
 			switch {
@@ -145,12 +145,12 @@ func (e *SessionEffects) addDoBlock(s Scanner) {
 
 // addPossibleSQL includes the parameters that a client's string names, which a function may run as SQL. Most strings are data,
 // so it has no other effect.
-func (e *SessionEffects) addPossibleSQL(constant token) {
-	if !strings.Contains(LowerASCII(constant.text), "set") {
+func (e *SessionEffects) addPossibleSQL(text string) {
+	if !strings.Contains(text, ".") || !strings.Contains(LowerASCII(text), "set") {
 		return
 	}
 	var found SessionEffects
-	found.AddCode(constant.decodeApproximately())
+	found.AddCode(text)
 	for name := range found.AssignedNames {
 		e.AddReadName(name)
 	}
