@@ -53,6 +53,7 @@ func Listen(address string, node Node) (*Server, error) {
 			Handler:           http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(newMux(node)), maxRequestBytes),
 			ReadHeaderTimeout: readHeaderTimeout,
 			IdleTimeout:       idleTimeout,
+			ConnContext:       addConnection,
 		},
 	}, nil
 }
@@ -102,10 +103,10 @@ func newMux(node Node) *http.ServeMux {
 	mux.HandleFunc("/readyz", node.serveReadiness)
 	mux.HandleFunc("/healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
 	// pprof.Cmdline is left out: an operator may have put a password in the --primary argument.
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", requireLocalAccess(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", requireLocalAccess(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/symbol", requireLocalAccess(pprof.Symbol))
+	mux.HandleFunc("/debug/pprof/trace", requireLocalAccess(pprof.Trace))
 	for pattern, handler := range node.Handlers {
 		mux.Handle(pattern, handler)
 	}

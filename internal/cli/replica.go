@@ -34,7 +34,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", "`directory` with PostgreSQL's server programs (default: those of the store, or for a new one the primary's major version)")
 	flags.StringVar(&config.ListenAddress, "listen", gateway.DefaultListenAddress, "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
-	flags.StringVar(&config.AdminTokenFile, "admin-token-file", "", "`file` with the secret that verify, resync, indexes and default-staleness must send; without it they work only from this machine")
+	flags.StringVar(&config.AdminTokenFile, "admin-token-file", "", "`file` with the secret that verify, resync, indexes and default-staleness must send; without it they work only for this account and root, on this machine")
 	flags.StringVar(&config.RouterTokenFile, "router-token-file", "", "`file` with the secret of the routers; without it none is accepted")
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")

@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
 	"strings"
 
 	"slipstream/internal/admin"
@@ -59,7 +57,7 @@ type Staleness struct {
 // ErrInvalidRequest is wrapped by an error for which the request is at fault.
 var ErrInvalidRequest = errors.New("invalid request")
 
-// NewHandler serves one endpoint. If token is empty, it serves only clients on this machine;
+// NewHandler serves one endpoint. If token is empty, it serves only the clients of admin.CheckLocalAccess;
 // otherwise only those that send token as their bearer token.
 func NewHandler[Request, Response any](loadToken func() string, serve func(context.Context, Request) (Response, error)) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -97,16 +95,8 @@ func authorize(request *http.Request, token string) error {
 		}
 		return nil
 	}
-	// A reverse proxy on this machine connects from loopback on behalf of anyone.
-	isForwarded := request.Header.Get("X-Forwarded-For") != "" || request.Header.Get("Forwarded") != ""
-	if !isLoopback(request.RemoteAddr) || isForwarded {
-		return errors.New("this endpoint serves only its own machine, unless it is that of a replica with --admin-token-file")
+	if err := admin.CheckLocalAccess(request); err != nil {
+		return fmt.Errorf("%w; a replica with --admin-token-file also serves those who have that token", err)
 	}
 	return nil
-}
-
-func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	ip, err := netip.ParseAddr(host)
-	return err == nil && ip.IsLoopback()
 }

@@ -3,9 +3,12 @@ package operator
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/testsupport"
 )
 
 func TestHandlerServesOnlyAuthorizedRequests(t *testing.T) {
@@ -26,20 +29,30 @@ func TestHandlerServesOnlyAuthorizedRequests(t *testing.T) {
 		{name: "loopback without the token", token: "s3", remoteAddress: local, expected: http.StatusForbidden},
 		{name: "mistyped field", remoteAddress: local, body: `"table": ["a"]`, expected: http.StatusBadRequest},
 	} {
-		wasServed := false
+		var wasServed atomic.Bool
 		handler := NewHandler(func() string { return test.token }, func(context.Context, TablesRequest) (ResyncResponse, error) {
-			wasServed = true
+			wasServed.Store(true)
 			return ResyncResponse{}, nil
 		})
-		request := httptest.NewRequest(http.MethodPost, ResyncPath, strings.NewReader("{"+test.body+"}"))
-		request.RemoteAddr = test.remoteAddress
+		// The request is real, so that its account can be found. Only the address that the handler sees is replaced.
+		server, err := admin.Listen("127.0.0.1:0", admin.Node{Handlers: map[string]http.Handler{
+			ResyncPath: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				request.RemoteAddr = test.remoteAddress
+				handler.ServeHTTP(response, request)
+			}),
+		}})
+		testsupport.RequireNoError(t, err)
+		go func() { _ = server.Serve(t.Context()) }()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL()+ResyncPath, strings.NewReader("{"+test.body+"}"))
+		testsupport.RequireNoError(t, err)
 		if name, value, hasHeader := strings.Cut(test.header, ": "); hasHeader {
 			request.Header.Set(name, value)
 		}
-		recorder := httptest.NewRecorder()
-		handler.ServeHTTP(recorder, request)
-		if recorder.Code != test.expected || wasServed != (test.expected == http.StatusOK) {
-			t.Errorf("%s: status %d, served %t, expected status %d", test.name, recorder.Code, wasServed, test.expected)
+		response, err := http.DefaultClient.Do(request)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, response.Body.Close())
+		if response.StatusCode != test.expected || wasServed.Load() != (test.expected == http.StatusOK) {
+			t.Errorf("%s: status %d, served %t, expected status %d", test.name, response.StatusCode, wasServed.Load(), test.expected)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/loopback"
@@ -79,17 +78,11 @@ func AuthenticateClient(socket net.Conn, token, clientToken string) error {
 		}
 		return nil
 	}
-	const remedy = "give the relay and its clients a token file"
-	clientUID, err := loopback.FindPeerUID(socket)
-	if err != nil {
-		return fmt.Errorf("the relay has no token, and cannot find the client's account (%s): %w", remedy, err)
-	} else if !isTrustedAccount(int(clientUID), os.Geteuid()) {
-		return fmt.Errorf("a relay without a token admits only its own account and root, but the client has user ID %d: %s", clientUID, remedy)
+	if err := loopback.CheckPeerAccount(socket); err != nil {
+		return fmt.Errorf("a relay without a token admits only its own account and root, but %w: give the relay and its clients a token file", err)
 	}
 	return nil
 }
-
-func isTrustedAccount(clientUID, relayUID int) bool { return clientUID == relayUID || clientUID == 0 }
 
 // loadClientCredentials returns the token for address and its TLS configuration, which is nil for plain TCP.
 func (s Security) loadClientCredentials(address string) (string, *tls.Config, error) {
