@@ -25,13 +25,19 @@ func CheckLocalAccess(request *http.Request) error {
 	isForwarded := request.Header.Get("X-Forwarded-For") != "" || request.Header.Get("Forwarded") != ""
 	address, err := netip.ParseAddrPort(request.RemoteAddr)
 	conn, hasConn := request.Context().Value(connectionKey{}).(net.Conn)
-	if err != nil || !address.Addr().IsLoopback() || isForwarded || !hasConn {
+	if err != nil || isForwarded || !hasConn || !isOwnAddress(address.Addr(), conn) {
 		return errors.New(rule)
 	}
 	if err := loopback.CheckPeerAccount(conn); err != nil {
 		return fmt.Errorf("%s, but %w", rule, err)
 	}
 	return nil
+}
+
+// isOwnAddress reports whether a client at address is on this machine. One that dials another address of the machine has that as its source.
+func isOwnAddress(address netip.Addr, conn net.Conn) bool {
+	local, isTCP := conn.LocalAddr().(*net.TCPAddr)
+	return address.IsLoopback() || isTCP && local.AddrPort().Addr().Unmap() == address.Unmap()
 }
 
 func requireLocalAccess(serve http.HandlerFunc) http.HandlerFunc {
