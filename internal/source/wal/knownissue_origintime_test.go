@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"slipstream/internal/changelog"
 	"slipstream/internal/testsupport"
 )
 
@@ -14,7 +13,7 @@ func TestCommitsWithOneOriginTimeDiffer(t *testing.T) {
 	f := newFixture(t, nil)
 	f.exec("CREATE TABLE item (id serial PRIMARY KEY)", "CALL publish('item')", "SELECT pg_replication_origin_create('upstream')")
 	f.decoder = newFollower(t, f.newSource())
-	f.beginAfter(f.decoder, changelog.Commit{})
+	f.decoder.begin()
 	count := len(f.decoder.waitForNonce(f.writeHeartbeat()))
 	const insertSQL = "SELECT pg_replication_origin_xact_setup('1/1', '2020-01-01'); INSERT INTO item DEFAULT VALUES"
 	f.exec("SELECT pg_replication_origin_session_setup('upstream')", insertSQL, insertSQL, "SELECT pg_replication_origin_session_reset()")
