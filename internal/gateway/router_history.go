@@ -41,6 +41,14 @@ func (s *session) waitForLineage(attach routerlink.Attach) error {
 	})
 }
 
+// backdateMinPosition takes routerlink.Attach.MinLSNAge. Any heartbeat since the client's assignment confirms the value,
+// so a change of connection needs no new one.
+func (s *session) backdateMinPosition(age time.Duration) {
+	if age > 0 && s.readSettings() {
+		s.settings.minPositionStatedAt = max(snapshot.Now()-snapshot.Instant(age), 1)
+	}
+}
+
 // checkSeen returns nil if a snapshot of the replica at the position of attach.Seen has what the session has seen.
 // history must be read after status, so that it contains that heartbeat.
 func checkSeen(attach routerlink.Attach, status snapshot.Status, history History) error {

@@ -69,6 +69,8 @@ func (s *session) handleRouterMessage(message []byte) {
 		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 		if s.router.conditions, s.router.conditionsAt = routerlink.ReadAttach(&fields), time.Now(); fields.IsMalformed {
 			s.abort(pgwire.ErrMalformedMessage)
+		} else {
+			s.backdateMinPosition(s.router.conditions.MinLSNAge)
 		}
 	case routerlink.TypeOutage:
 		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
@@ -105,6 +107,7 @@ func (s *session) attachSession(attach routerlink.Attach) {
 	s.replaceClient(attach.Client)
 	s.statements.remove("")
 	s.settings.minPositionStatedAt = snapshot.Now() // An equal value of another session can be from another timeline.
+	s.backdateMinPosition(attach.MinLSNAge)
 	if attach.IsFailed || attach.Interruption != nil {
 		s.rollbackBlock()
 		s.transaction = transaction{isExplicit: true, isFailed: attach.IsFailed, interruption: attach.Interruption}

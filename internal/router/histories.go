@@ -2,10 +2,12 @@ package router
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgwire/routerlink"
 	"slipstream/internal/router/routing"
 )
 
@@ -31,6 +33,26 @@ func (f *fleet) admitPrimary(address string, run change.Run) error {
 
 func (s *session) confirmRestart() (hasAdvanced bool) {
 	return s.routing.ConfirmRestart(s.server.fleet.view.Load().states, s.server.fleet.listWitnesses, time.Now())
+}
+
+// getMinLSNAge returns routerlink.Attach.MinLSNAge for a connection that has, or is about to get, the session's settings.
+func (s *session) getMinLSNAge() time.Duration {
+	if !strings.Contains(string(s.state.settings.Value()), "min_lsn") {
+		return 0
+	}
+	return time.Since(s.routing.SettingsChangedAt)
+}
+
+// sendMinLSNAge follows the restoration of the session's settings, which the gateway cannot tell from the client's assignment.
+func (s *session) sendMinLSNAge() {
+	attach := routerlink.Attach{MinLSNAge: s.getMinLSNAge()}
+	if attach.MinLSNAge == 0 || !s.connection.replica.acceptsConditions.Load() {
+		return
+	}
+	if s.primary != nil {
+		s.addConditions(&attach)
+	}
+	_, _ = s.connection.conn.Write(attach.AppendConditions(nil)) // A failed write shows as a failed read.
 }
 
 func (v *fleetView) checkPrimary(c *connection) error {

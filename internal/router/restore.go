@@ -22,7 +22,7 @@ func (s *session) appendAttach(output []byte, attach routerlink.Attach) []byte {
 	if attach.Client = s.peer.GetAddrPort(); s.primary != nil {
 		s.addConditions(&attach)
 	}
-	attach.IsSameSession = s.connection.attachedKey == s.cancelKey
+	attach.IsSameSession, attach.MinLSNAge = s.connection.attachedKey == s.cancelKey, s.getMinLSNAge()
 	return attach.AppendMessage(output)
 }
 
@@ -59,6 +59,7 @@ func (s *session) restoreState() error {
 	var err error
 	if present, target := c.state.settings.Value(), s.state.settings.Value(); present != target {
 		refusal, err = run(pgwire.AppendMessage(nil, 'Q', s.pool.formatSettingsQuery(present.Decode(), target.Decode()), pgwire.Terminator))
+		s.sendMinLSNAge()
 	}
 	if refusal != nil && refusal.getField('C') == pgerrcode.QueryCanceled { // The previous session's statement_timeout can cause it.
 		return &fault{kind: routing.FaultLost, cause: refusal}

@@ -222,6 +222,8 @@ type Attach struct {
 	IsWriteOptional bool
 	// PrefersPrimary makes the gateway refuse the statements that describe the server, with CodePrefersPrimary.
 	PrefersPrimary bool
+	// MinLSNAge, unless it is zero, is at most the time since the client assigned the slipstream.min_lsn that the connection has.
+	MinLSNAge time.Duration
 	// WaitTimeout, if it exceeds the session's own, bounds the wait for Seen and Write.
 	WaitTimeout time.Duration
 }
@@ -241,7 +243,7 @@ func (a Attach) appendAs(output []byte, messageType byte) []byte {
 		message = appendStrings(message, a.Interruption.Code, a.Interruption.Message, a.Interruption.Hint)
 	}
 	message = a.Write.appendFields(message)
-	for _, value := range []int64{int64(a.WriteAge), int64(a.WaitTimeout), a.Seen.ResetTime, a.Write.ResetTime} {
+	for _, value := range []int64{int64(a.WriteAge), int64(a.WaitTimeout), a.Seen.ResetTime, a.Write.ResetTime, int64(a.MinLSNAge)} {
 		message = binary.BigEndian.AppendUint64(message, uint64(value))
 	}
 	return finishMessage(message, len(output))
@@ -262,6 +264,7 @@ func ReadAttach(fields *pgwire.FieldReader) Attach {
 	}
 	if len(fields.Rest) > 0 {
 		attach.Seen.ResetTime, attach.Write.ResetTime = int64(readUint64(fields)), int64(readUint64(fields))
+		attach.MinLSNAge = time.Duration(readUint64(fields))
 	}
 	return attach
 }

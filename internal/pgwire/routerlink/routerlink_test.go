@@ -15,7 +15,7 @@ var (
 		Settings:     EncodeSettings(exampleSettings),
 		MaxStaleness: UnstatedStaleness, Statements: []StatementChange{{"a", Definition{"P", 1 << 63, EncodeSettings([]Setting{{Name: "role", Value: "none"}})}}, {Name: "b"}}}
 	exampleAttach = Attach{Seen: Point{change.History{SystemID: 1<<63 + 1, DatabaseOID: 1 << 31, Timeline: 3}, 1<<40 + 1<<31, 7, 8, 0}, SeenAge: 5,
-		Write: Point{Position: 9, ResetTime: 6}, WriteAge: 2, WaitTimeout: 3, Client: netip.MustParseAddrPort("10.1.2.3:65000"),
+		Write: Point{Position: 9, ResetTime: 6}, WriteAge: 2, WaitTimeout: 3, MinLSNAge: 4, Client: netip.MustParseAddrPort("10.1.2.3:65000"),
 		IsFailed: true, Interruption: &pgwire.Error{Code: "40001", Message: "message"}}
 )
 

@@ -154,7 +154,7 @@ func (s *Session) HasSeenPrimary() bool { return s.Seen.Position != 0 && s.seenO
 
 // NoteExport follows an export of the session's state. One that has failed, or has lacked a NotePrimaryPoint, must pin.
 func (s *Session) NoteExport(isPinned bool, now time.Time) {
-	s.primary = primaryState{isPinned: isPinned, exportedAt: now}
+	s.primary, s.SettingsChangedAt = primaryState{isPinned: isPinned, exportedAt: now}, now
 }
 
 // NoteMaxStaleness records the bound that a replica has read from the session's exported settings.

@@ -96,6 +96,9 @@ type Session struct {
 	SeenAt time.Time
 	seenOn ReplicaID
 
+	// SettingsChangedAt is not before the client's last assignment of a setting outside the present span.
+	SettingsChangedAt time.Time
+
 	maxStaleness time.Duration
 	balanceAt    time.Time
 	// hasReadTypes is set if the client may have cached OIDs of types. typeOIDs are those of the replica of its latest attempt.
@@ -201,7 +204,7 @@ func (s *Session) NoteReport(report *routerlink.Report, now time.Time) {
 	s.span.isPinned, s.hasReadTypes = report.IsPinned, s.hasReadTypes || report.HasReadTypes
 	s.hasReadRowLocation = s.hasReadRowLocation || report.HasReadRowLocation
 	if report.HasSettings {
-		s.maxStaleness = report.MaxStaleness
+		s.maxStaleness, s.SettingsChangedAt = report.MaxStaleness, now
 	}
 	if report.HasReadCatalog {
 		s.postponeBalancing(now.Add(affinityTime))
