@@ -9,12 +9,12 @@ import (
 	"slipstream/internal/pgclient"
 )
 
-// removeDeferralGuards deletes the rows of slipstream.deferred_table that no snapshot needs, and their guards.
+// removeDeferralGuards deletes the rows of slipstream.deferral_scope that no snapshot needs, and their guards.
 // store_deferral_guard.sql has the invariants.
 func removeDeferralGuards(ctx context.Context, s session) error {
-	const removable = "FROM slipstream.deferred_table d WHERE is_applied AND age(d.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)"
+	const removable = "FROM slipstream.deferral_scope d WHERE is_applied AND age(d.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)"
 	if err := runWithLockTimeout(ctx, s, func() error {
-		return s.exec(ctx, "DELETE FROM slipstream.deferred_table WHERE id IN (SELECT id %s AND guarded_oid IS NULL FOR UPDATE SKIP LOCKED)", removable)
+		return s.exec(ctx, "DELETE FROM slipstream.deferral_scope WHERE id IN (SELECT id %s AND guarded_oid IS NULL FOR UPDATE SKIP LOCKED)", removable)
 	}); err != nil {
 		return err
 	}

@@ -94,7 +94,7 @@ func removeGuards(ctx context.Context, s session) error {
 		SELECT store_oid FROM pg_statistic_ext JOIN slipstream.table_state t ON store_oid = stxrelid
 		WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_guard_') AND state = 'ready'
 		  AND store_oid NOT IN (SELECT parent_oid FROM slipstream.list_misrouting_tables() UNION ALL SELECT slipstream.list_untrusted_parents())
-		  AND t.id NOT IN (SELECT id FROM slipstream.deferred_table)
+		  AND t.id NOT IN (SELECT id FROM slipstream.deferral_scope)
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
 	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {

@@ -155,8 +155,12 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 		r.add(o)
 	}
 	isWritten := e.Mode == description.ModeSet || e.Mode == description.ModePatch
-	if !isWritten && !r.payload.Includes(o.writer) ||
-		e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() && o.Class != description.ClassIndex {
+	if version := e.Definition["defaultVersion"]; e.IsRepeated && o.IsChecked && version != nil && o.fields["defaultVersion"] == nil {
+		e.Definition, e.Merged = description.Fields{"defaultVersion": version}, nil // An earlier release has described the rest.
+	} else if e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() && o.Class != description.ClassIndex {
+		return nil
+	}
+	if !isWritten && !r.payload.Includes(o.writer) {
 		return nil
 	}
 	if e.Earlier != nil && o.previous != nil {

@@ -74,6 +74,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
 		WHERE slipstream.is_unchecked(class, definition)
 		UNION SELECT class, oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL
+		UNION SELECT 'relation', oid, 0 FROM slipstream.object WHERE class = 'column' AND definition ->> 'generated' <> '' AND NOT definition ? 'defaultVersion'
 		UNION SELECT 'members', oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ? '`+outdatedIndexesField+`'
 		UNION SELECT class, oid, 0 FROM slipstream.object
 		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'

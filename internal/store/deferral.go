@@ -75,7 +75,7 @@ func (s *Store) SaveDeferred(ctx context.Context, writer apply.Session, commits 
 
 // ReleaseDeferredTables implements apply.DeferralStore.
 func (s *Store) ReleaseDeferredTables(ctx context.Context, writer apply.Session) error {
-	_, err := writer.(*session).conn.Exec(ctx, "UPDATE slipstream.deferred_table SET is_applied = true WHERE NOT is_applied")
+	_, err := writer.(*session).conn.Exec(ctx, "UPDATE slipstream.deferral_scope SET is_applied = true WHERE NOT is_applied")
 	return err
 }
 

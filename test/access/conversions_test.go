@@ -1,10 +1,12 @@
 package access
 
 import (
+	"errors"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestOlderSnapshotCannotConvertToALaterType(t *testing.T) {
@@ -45,5 +47,14 @@ func TestOlderSnapshotCannotConvertToALaterType(t *testing.T) {
 			t.Errorf("the argument %q returned %v, expected SQLSTATE %q", step.argument, err, step.expectedCode)
 		}
 	}
+	reader := clustertest.Connect(t, c.replicaDSN)
+	pgtest.Exec(t, reader, "BEGIN; SELECT 1")
+	c.exec("ALTER TYPE state ADD VALUE 'tsol'")
+	c.checkReplica("", "SELECT 1", "1")
+	var checkErr error
+	if actual := c.querySession(reader.PgConn(), "SELECT state(reverse(label)) FROM import"); !matchResult(actual, "40001...") {
+		checkErr = errors.New("the cast returned " + actual)
+	}
+	testsupport.ExpectKnownIssue(t, "An older transaction can accept a later enum label", "returned tsol", checkErr)
 	c.checkSeedCount(1)
 }

@@ -90,7 +90,7 @@ func TestStoreRefusesDeferredTables(t *testing.T) {
 	}
 	older.close()
 	pgtest.WaitUntil(t, "the guards are removed", func() bool {
-		return pgtest.QueryValue[bool](t, store, `SELECT NOT EXISTS (SELECT FROM slipstream.deferred_table
+		return pgtest.QueryValue[bool](t, store, `SELECT NOT EXISTS (SELECT FROM slipstream.deferral_scope
 			UNION ALL SELECT FROM pg_statistic_ext WHERE starts_with(stxname, 'slipstream_deferral_'))`)
 	})
 

@@ -20,7 +20,8 @@ const (
 	authMembersFile      = 1261
 	databaseFile         = 1262
 	roleSettingFile      = 2964
-	sharedDependencySize = 25 // the size of the column data of pg_shdepend, which no row of the four others has
+	parameterACLFile     = 6243
+	sharedDependencySize = 25 // the size of the column data of pg_shdepend, which no row of the five others has
 
 	toastColumnCount        = 3
 	functionNamespaceOffset = 68
@@ -82,7 +83,8 @@ func (t *transaction) freezeWrites() {
 // monitorSharedCatalog examines d.heap, which changes a shared catalog.
 func (d *decoder) monitorSharedCatalog(record *xlog.Record) {
 	switch file := d.heap.Locator.Number; {
-	case file == authIDFile, file == authMembersFile, file == roleSettingFile, file == databaseFile && d.heap.Operation == xlog.HeapUpdate:
+	case file == authIDFile, file == authMembersFile, file == roleSettingFile, file == parameterACLFile,
+		file == databaseFile && d.heap.Operation == xlog.HeapUpdate:
 	case file < change.FirstUserOID, file == d.monitor.dependencyFile:
 		return
 	default:

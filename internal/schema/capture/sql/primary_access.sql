@@ -91,7 +91,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.capture_commits_with_locks(scope text, xids xid[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
 DECLARE
-    catalogs text[] := '{/* access catalogs */}';
+    catalogs text[] := '{/* access catalogs */}'::text[] || array_remove(ARRAY[to_regclass('pg_parameter_acl')::text], NULL);
     has_locks boolean; -- It stays NULL without the privilege.
     deadline timestamptz;
 BEGIN

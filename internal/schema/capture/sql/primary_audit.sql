@@ -61,6 +61,10 @@ BEGIN
         UNION ALL SELECT 'relation', tableoid, xmin, ev_class, 0::bigint, ev_class, (SELECT relnamespace FROM pg_class WHERE oid = ev_class AND relkind = 'v'),
                 jsonb_build_object('version', slipstream.hash_text(ev_action)), NULL::jsonb
             FROM pg_rewrite WHERE rulename = '_RETURN'
+        -- OWNED BY writes no row of pg_class.
+        UNION ALL SELECT 'relation', tableoid, xmin, seqrelid, 0::bigint, seqrelid, (SELECT relnamespace FROM pg_class WHERE oid = seqrelid),
+                '{}'::jsonb, slipstream.describe_owning_column(seqrelid)
+            FROM pg_sequence
         UNION ALL SELECT 'column', tableoid, writer, attrelid, attnum::bigint, attrelid,
                 (SELECT relnamespace FROM pg_class WHERE oid = attrelid AND relkind NOT IN ('i', 'I', 't')),
                 jsonb_strip_nulls(jsonb_build_object('name', attname, 'type', jsonb_build_object('id', atttypid::bigint, 'modifier', atttypmod),

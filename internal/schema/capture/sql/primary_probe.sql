@@ -120,6 +120,7 @@ BEGIN
         UNION ALL SELECT ctid, xmin FROM pg_description WHERE objoid >= 16384 AND classoid = 'pg_class'::regclass AND objsubid >= 0 AND objoid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_aggregate WHERE aggfnoid >= 16384
         UNION ALL SELECT ctid, xmin FROM pg_rewrite WHERE ev_class NOT IN (TABLE temporary_table)
+        UNION ALL SELECT ctid, xmin FROM pg_sequence WHERE seqrelid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_inherits WHERE inhrelid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_policy WHERE polrelid NOT IN (TABLE temporary_table)
         UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum

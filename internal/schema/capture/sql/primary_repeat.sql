@@ -6,7 +6,7 @@ LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
     SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
         SELECT entry || jsonb_build_object('mode', 'refresh', 'isRepeated', true, 'definition', (
             SELECT jsonb_object_agg(key, value) FROM jsonb_each(entry -> 'definition')
-            WHERE key IN ('bindings', 'query', 'create', 'parameters', 'using', 'check', 'default', 'partitionKey', 'expressions')))
+            WHERE key IN ('bindings', 'query', 'create', 'parameters', 'using', 'check', 'default', 'defaultVersion', 'partitionKey', 'expressions')))
         FROM (SELECT slipstream.describe_relations(relations, false)
             UNION ALL SELECT slipstream.describe_objects('function', functions, false)
             UNION ALL SELECT slipstream.describe_objects('policy', policies, false)) e(entry)

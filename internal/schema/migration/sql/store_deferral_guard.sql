@@ -1,4 +1,4 @@
--- A snapshot of a deferral (package apply) can lack changes of the tables in slipstream.deferred_table. These invariants keep readers from them:
+-- A snapshot of a deferral (package apply) can lack changes of the tables in slipstream.deferral_scope. These invariants keep readers from them:
 --
 --  1. The row of a table commits with the first deferred change that concerns it, and is_applied is set before the first snapshot after the deferral.
 --  2. While any snapshot has that row, the table has a guard that calls slipstream.check_deferral. An existing table gets a deferral guard
@@ -8,7 +8,7 @@
 -- It reads with the query's snapshot. The gateway recognizes the SQLSTATE, and waits for the end of the deferral.
 CREATE OR REPLACE FUNCTION slipstream.check_deferral(table_oid oid) RETURNS void LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-    IF EXISTS (SELECT FROM slipstream.deferred_table WHERE id = (SELECT id FROM slipstream.table_state WHERE store_oid = table_oid) AND NOT is_applied) THEN
+    IF EXISTS (SELECT FROM slipstream.deferral_scope WHERE id = (SELECT id FROM slipstream.table_state WHERE store_oid = table_oid) AND NOT is_applied) THEN
         PERFORM slipstream.raise_refusal('lock_not_available', format('the replica is still applying a large schema change to %s', table_oid::regclass), true);
     END IF;
 END $$;
@@ -37,7 +37,7 @@ DECLARE
     table_oids oid[];
     guard_oids oid[];
 BEGIN
-    WITH marked AS (INSERT INTO slipstream.deferred_table
+    WITH marked AS (INSERT INTO slipstream.deferral_scope
         SELECT added.id, (SELECT c.oid FROM slipstream.table_state t JOIN pg_class c ON c.oid = store_oid WHERE t.id = added.id AND relkind IN ('r', 'p')), false
         FROM (SELECT DISTINCT unnest(ids)) added(id)
         ON CONFLICT (id) DO UPDATE SET guarded_oid = excluded.guarded_oid, is_applied = false RETURNING guarded_oid)
