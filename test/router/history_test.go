@@ -186,9 +186,10 @@ func TestFormerPrimaryThatKeepsRunning(t *testing.T) {
 	f := startFleet(t, clustertest.Options{RoutesWrites: true, RelayCount: 2, ReplicaCount: 3, Fixture: writeFixture,
 		PrimaryDSN: pgtest.FormatDSN(former.Port(), successor.Port()),
 		ConfigureNode: func(config *cluster.NodeConfig) {
-			if config.Role == cluster.RoleRelay {
+			switch config.Role {
+			case cluster.RoleRelay:
 				relays = append(relays, config.ListenAddress)
-			} else if config.Role == cluster.RoleReplica {
+			case cluster.RoleReplica:
 				config.RelayAddresses = [][]string{relays, relays[1:], relays[:1]}[config.Index]
 			}
 			if config.Name == "relay-0" || config.Name == "replica-2" {
