@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 // CheckStoreSetting rejects a value for the store's configuration that the gateway would ignore or refuse at each login. name is in lower case.
 func CheckStoreSetting(name, value string) error {
 	if strings.HasPrefix(name, statement.StoredSettingPrefix) {
-		return errors.New("its prefix is reserved; use " + settingPrefix)
+		return fmt.Errorf("its prefix is reserved: use %q", settingPrefix)
 	}
 	if err := applySetting(&snapshot.FreshnessRequirement{}, name, value); err != nil {
 		return errors.New(err.Message + ". " + err.Hint)

@@ -211,6 +211,9 @@ func (r *reconciler) setRoleAttributes(ctx context.Context, roles []*object) err
 				rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
 			role.storeOID, getStoreRoleName(role.OID, &role.Definition), role.Login && !hasInvalidBytes(role.Name), role.Inherit || role.Superuser,
 			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, password)
+		if role.previous != nil && role.previous.Name != role.Name {
+			batch.Queue("INSERT INTO slipstream.renamed_role VALUES ($1) ON CONFLICT DO NOTHING", role.storeOID)
+		}
 	}
 	return r.conn.SendBatch(ctx, &batch).Close()
 }

@@ -23,7 +23,8 @@ const deferralGuardSetUpSQL = `
 		IF session_user = 'role_3' AND EXISTS (SELECT FROM public.blocked_role) THEN RAISE 'the role is blocked'; END IF; END $$;
 	ALTER ROLE role_1 SET search_path = sales, public`
 
-// TestStoreRefusesDeferredTables reads through a session whose search path the gateway does not know: "$user" follows the rename of its role.
+// TestStoreRefusesDeferredTables reads through a session whose search path the gateway does not know: "$user" follows the rename
+// of its role, and the test deletes the store's record of that.
 func TestStoreRefusesDeferredTables(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	t.Parallel()
@@ -45,6 +46,12 @@ func TestStoreRefusesDeferredTables(t *testing.T) {
 		testsupport.RequireNoError(t, session.conn.Exec(t.Context(), "BEGIN; SELECT FROM other").Close())
 		return session.runAndRollBack(t.Context(), query)
 	}
+
+	e.holdDeferredQueue("held_view")
+	e.runControlStatement("CREATE OR REPLACE VIEW sales.rate AS SELECT 1 AS id, 2 AS parent_id")
+	e.expectRefusal("a view in the schema of a renamed role", runAsLaterQuery(renamed, "TABLE rate"))
+	pgtest.Exec(t, store, "DELETE FROM slipstream.test_hold; DELETE FROM slipstream.renamed_role")
+	testsupport.RequireNoError(t, renamed.runQuery(t.Context(), "TABLE sales.rate").err)
 
 	// The second deferral finds the guards of the first, which the open transaction keeps.
 	testsupport.RequireNoError(t, older.conn.Exec(t.Context(), "BEGIN; SELECT FROM other").Close())

@@ -173,11 +173,19 @@ func TestStoreOfAnEarlierReleaseGetsTheMetadataWithoutASeed(t *testing.T) {
 	e.addReplica()
 	e.execSince(14, "REINDEX INDEX CONCURRENTLY customer_login")
 	e.waitForServers()
-	store := e.cluster.ConnectStore(t, 0)
-	pgtest.Exec(t, store, `SELECT FROM slipstream.catalog_version FOR UPDATE;
+	const downgradeSQL = `SELECT FROM slipstream.catalog_version FOR UPDATE;
 		UPDATE slipstream.object SET definition = definition - '{constraints,identities,hasTriggers,isUnique,keyConstraint}'::text[];
 		SELECT slipstream.clear_displayed_flags(ARRAY(SELECT store_oid FROM slipstream.table_state));
-		DELETE FROM slipstream.displayed_constraint; DELETE FROM slipstream.displayed_default; DELETE FROM slipstream.displayed_dependency`)
+		DELETE FROM slipstream.displayed_constraint; DELETE FROM slipstream.displayed_default; DELETE FROM slipstream.displayed_dependency`
+	// Apply terminates a session that blocks it, as this one can an audit.
+	pgtest.WaitUntil(t, "the store has the state of the earlier release", func() bool {
+		_, err := e.cluster.ConnectStore(t, 0).Exec(t.Context(), downgradeSQL)
+		if pgtest.GetSQLState(err) != "57P01" {
+			testsupport.RequireNoError(t, err)
+		}
+		return err == nil
+	})
+	store := e.cluster.ConnectStore(t, 0)
 	pgtest.WaitUntil(t, "the primary has described the tables again", func() bool {
 		return pgtest.QueryValue[bool](t, store, "SELECT NOT EXISTS (SELECT FROM slipstream.list_tables_without_constraint_list())")
 	})

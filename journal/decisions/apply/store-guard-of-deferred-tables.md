@@ -33,5 +33,5 @@ The gateway treats the guard's error like a deferred name: a first query waits a
 
 ## Not covered
 
-The planner has no such hook for a view, a function or a catalog, so only names protect those. One gap in the names is known: after a role is renamed to the name of a schema,
-`$user` puts that schema into the search path of its open sessions. They can then use the earlier definition of a deferred view or function there. The test uses this gap to reach the guard.
+The planner has no such hook for a view, a function or a catalog, so only names protect those. The last known gap in the names was a role that is renamed to the name of a schema,
+which `$user` then puts into the search path of its open sessions. The store now records renamed roles, and their schemas count as in every search path. The test deletes that record to reach the guard.

@@ -91,12 +91,13 @@ BEGIN
     END IF;
 END $$;
 
--- The name of a schema, or '' if a default or a function can put it into a search path.
+-- The name of a schema, or '' if a default, a function or a role's new name can put it into a search path.
 CREATE OR REPLACE FUNCTION slipstream.get_explicit_schema(schema_name text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN CASE WHEN schema_name IS NULL OR schema_name IN ('public', 'pg_catalog') OR schema_name !~ '^[A-Za-z0-9_]+$' THEN ''
         WHEN EXISTS (SELECT FROM (SELECT setconfig::text FROM pg_db_role_setting
             UNION ALL SELECT definition ->> 'serverSettings' FROM slipstream.object WHERE class = 'database'
+            UNION ALL SELECT rolname::text FROM slipstream.renamed_role JOIN pg_authid ON oid = store_oid
             UNION ALL SELECT concat_ws(' ', proconfig, CASE WHEN prosecdef THEN proowner::regrole END) FROM pg_proc WHERE oid >= 16384 AND (prosecdef OR proconfig IS NOT NULL)
         ) s(settings) WHERE settings ~* ('\m' || schema_name || '\M')) THEN '' ELSE schema_name END;
 EXCEPTION WHEN character_not_in_repertoire THEN
