@@ -32,6 +32,15 @@ BEGIN
     RETURN bytes;
 END $$;
 
+-- Maps an array of OIDs with its length word. Its header has the number of dimensions, and the offset of the elements if one is NULL.
+CREATE FUNCTION pg_temp.map_array_elements(bytes bytea, map jsonb) RETURNS bytea LANGUAGE plpgsql AS $$
+BEGIN
+    FOR byte_offset IN coalesce(nullif(pg_temp.read_oid(bytes, 8)::integer, 0), 16 + 8 * pg_temp.read_oid(bytes, 4)::integer) .. length(bytes) - 4 BY 4 LOOP
+        bytes := pg_temp.map_oid_bytes(bytes, byte_offset, NULL, map);
+    END LOOP;
+    RETURN bytes;
+END $$;
+
 -- Maps the OID in the header of a constant. field is "constvalue LENGTH [ BYTES ]", perhaps followed by closing brackets.
 CREATE FUNCTION pg_temp.map_constant(field text, type_oid oid, map jsonb) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -45,6 +54,8 @@ BEGIN
         RETURN pg_temp.map_constant(field, t.typbasetype, map);
     ELSIF parts IS NULL THEN -- It is NULL.
         RETURN field;
+    ELSIF type_oid = 'regtype[]'::regtype THEN
+        NULL; -- Its elements are plain OIDs.
     ELSIF NOT (t.typelem <> 0 AND parts[2] ~ '^(\S+ ){4}0 0 0 0 ') -- An array without dimensions has only its header.
         AND (map ?| pg_temp.list_embedded_types(inner_types) OR 'regtype'::regtype IN (SELECT oid FROM slipstream.expand_types(inner_types)))
     THEN
@@ -54,6 +65,7 @@ BEGIN
     END IF;
     bytes := decode((SELECT string_agg(lpad(to_hex(byte::integer & 255), 2, '0'), '') FROM string_to_table(parts[2], ' ') byte), 'hex');
     bytes := CASE WHEN type_oid = 'regtype'::regtype THEN pg_temp.map_oid_bytes(bytes, 0, NULL, map)
+        WHEN type_oid = 'regtype[]'::regtype THEN pg_temp.map_array_elements(bytes, map)
         WHEN t.typelem <> 0 THEN pg_temp.map_oid_bytes(bytes, 12, t.typelem, map)
         ELSE pg_temp.map_oid_bytes(bytes, CASE t.typtype WHEN 'c' THEN 8 ELSE 4 END, type_oid, map) END;
     RETURN parts[1] || (SELECT string_agg(get_byte(bytes, n)::text, ' ') FROM generate_series(0, length(bytes) - 1) n) || parts[3];
@@ -94,6 +106,9 @@ CREATE FUNCTION pg_temp.list_outdated_tables(map jsonb) RETURNS SETOF oid LANGUA
         WHERE relkind IN ('r', 'm', 'i')
         UNION SELECT indrelid, number[1]::oid FROM pg_index, regexp_matches(indexprs::text, ':\w*typ(?:e|eid|eId) (\d{5,})', 'g') number) used(table_oid, type_oid)
     WHERE CASE WHEN map ? type_oid::text THEN pg_relation_size(table_oid) > 0 AND map ?| pg_temp.list_embedded_types(ARRAY[type_oid]) END
+    -- The row index of a keyless table hashes the result of send_record, which has the OID of a column's own type.
+    UNION SELECT indrelid FROM pg_index, regexp_matches(indexprs::text, ':vartype (\d{5,})', 'g') number
+    WHERE strpos(indexprs::text, format(' :funcid %s ', 'slipstream.send_record'::regproc::oid)) > 0 AND map ? number[1] AND pg_relation_size(indrelid) > 0
 $$;
 
 -- Maps the OIDs inside the values of the catalogs. It follows the truncation of list_outdated_tables, and precedes map_references.

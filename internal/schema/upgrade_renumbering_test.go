@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
 )
 
 // usedTypesSQL puts types into every kind of expression, constant and statistics. Of its tables, only tagged, spanned and the index of bounded embed one.
@@ -41,7 +42,8 @@ const usedTypesSQL = `
 	INSERT INTO summarized VALUES (1); INSERT INTO typed VALUES ('sad', 1);
 	CREATE FUNCTION pick(VARIADIC choices mood[] DEFAULT '{glad}', OUT picked mood, OUT others mood[]) BEGIN ATOMIC SELECT choices[1], choices[2:]; END;
 	CREATE VIEW expressions AS WITH RECURSIVE chain(mood) AS (VALUES ('sad'::mood) UNION SELECT 'glad'::mood FROM chain)
-	SELECT '(sad,1)'::couple AS couple, '{[sad,glad]}'::span_multirange AS spans, '{sad}'::moods AS moods, 'mood'::regtype::oid AS type, NULL::mood[] AS none, '{}'::couple[] AS empty,
+	SELECT '(sad,1)'::couple AS couple, '{[sad,glad]}'::span_multirange AS spans, '{sad}'::moods AS moods, 'mood'::regtype::oid AS type, NULL::mood[] AS none,
+		'{text,mood}'::regtype[]::oid[] AS types, '{{NULL,mood},{couple,int4}}'::regtype[]::oid[] AS sparse_types, '{}'::regtype[] AS no_types, '{}'::couple[] AS empty,
 		(SELECT array_agg(mood ORDER BY mood) FROM chain) AS chained, (SELECT max(mood) OVER () FROM plain ORDER BY 1 LIMIT 1) AS highest,
 		CASE mood WHEN 'sad' THEN coalesce(name, 'x') END AS name, greatest(mood, 'sad') AS greatest, (ROW(mood, 1)::couple).first, ARRAY[mood] AS list,
 		nullif(amount, 2), tags['a'], (pick()).picked, id::text::positive AS number, ARRAY[id]::text[]::positive[] AS numbers, plain AS " :vartype 16900",
@@ -120,4 +122,28 @@ func TestTypesOfEarlierStoreAreRenumbered(t *testing.T) {
 	p.run("ALTER TYPE mood ADD VALUE 'calm'; DROP VIEW expressions; DROP TABLE plain, later; DROP DOMAIN required CASCADE; DROP TYPE couple CASCADE")
 	p.checkTypeOIDs()
 	p.checkTypeReferences()
+}
+
+func TestRowIndexThatHashesATypeOIDFollowsTheRenumbering(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "")
+	p.primaryServer.RequireExtensions(t, "citext")
+	p.exec("CREATE EXTENSION citext; CREATE TABLE charge (email citext); ALTER TABLE charge REPLICA IDENTITY FULL; INSERT INTO charge VALUES ('a')")
+	p.hasEarlierStore = true
+	p.seed(p.primary)
+	pgtest.Exec(t, p.store, "CREATE INDEX row_index ON public.charge (hash_record_extended(ROW(slipstream.send_record(ROW(email))), 0))")
+	p.must(p.renumberTypes())
+	if copied := p.copyTables(); !slices.Equal(copied, []string{"charge"}) {
+		t.Errorf("copied the tables %q, expected charge", copied)
+	}
+
+	// This is the state of a store that release 4bb018a has renumbered.
+	const fileSQL = "SELECT pg_relation_filenode('public.row_index')"
+	earlierFile := pgtest.QueryValue[uint32](t, p.store, fileSQL)
+	pgtest.Exec(t, p.store, `UPDATE slipstream.migration SET name = name WHERE name = '310_type_oids';
+		DELETE FROM slipstream.migration WHERE name = '452_renumbered_row_indexes'`)
+	p.must(migration.MigrateStore(t.Context(), p.store))
+	if pgtest.QueryValue[uint32](t, p.store, fileSQL) == earlierFile {
+		t.Error("the migration has not built the index again")
+	}
 }
