@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"os"
+	"time"
 
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/pgwire"
@@ -126,6 +127,9 @@ type backend struct {
 	processID uint32
 	// process refers to the backend even if another one reuses processID.
 	process *os.Process
+	// connectedAt follows its login. hasEndedWithStore is set if something else than its own request has ended it.
+	connectedAt       time.Time
+	hasEndedWithStore bool
 
 	output   []byte
 	requests []request

@@ -129,7 +129,7 @@ func (s *session) relayStartupResponses() bool {
 				s.abort(pgwire.NewError(pgerrcode.InternalError, "the store asked for a password on its private socket"))
 			}
 		case 'K':
-			b.processID = uint32(fields.ReadInt32())
+			b.processID, b.connectedAt = uint32(fields.ReadInt32()), time.Now()
 			b.process, _ = os.FindProcess(int(b.processID)) // It cannot fail on Unix.
 		case 'S':
 			s.noteParameterStatus(fields.Rest)

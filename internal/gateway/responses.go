@@ -46,7 +46,9 @@ func (s *session) exchangeRequests() {
 	for answered := 0; answered < len(b.requests) && s.fatalError == nil; {
 		if len(b.output) > 0 {
 			// After a failed write the read below returns the backend's last error, or fails too.
-			_, _ = b.conn.Write(b.output)
+			if _, err := b.conn.Write(b.output); err != nil {
+				b.hasEndedWithStore = true
+			}
 			b.output, b.areIdleTimersStopped = recycleBuffer(b.output), false
 			if s.isLargeMessageQueued {
 				s.releaseMessageMemory()
@@ -105,6 +107,7 @@ func (s *session) relayResponse(index int) int {
 		s.relayError(pending, prefix, size)
 		return s.skipFailedRequests(index)
 	case 'N':
+		b.noteExitWarning(body)
 		s.relayNotice(pending, body, size)
 		return index
 	case 'S':
@@ -192,7 +195,7 @@ func (s *session) fillBackendBuffer() bool {
 	}
 	if s.reports.isOutdated = true; s.fatalError == nil {
 		if err := s.backend.reader.Fill(backendBufferSize); err != nil {
-			s.abort(pgwire.NewError(pgerrcode.AdminShutdown, "terminating connection because the replica's store closed it: %v", err))
+			s.abort(s.explainStoreLoss(err))
 		}
 	}
 	return s.fatalError == nil
@@ -255,6 +258,10 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	code, _ := pgwire.FindErrorField(body, 'C')
 	if severity, _ := pgwire.FindErrorField(body, 'V'); string(severity) != "ERROR" {
+		if s.isStoreShutdown(string(code)) {
+			s.abort(pgwire.NewError(pgerrcode.CrashShutdown, "terminating connection because the replica's store is shutting down"))
+			return
+		}
 		s.transferResponse(size, s.termination.Load() == nil)
 		if s.termination.Load() == nil {
 			s.flushClient()

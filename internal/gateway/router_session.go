@@ -197,19 +197,21 @@ func (s *session) noteRoutedStatement(next *statement.Statement, assignments []s
 	}
 	found := s.block.Load().latestEffects
 	s.noteHiddenAssignments(next, found)
-	return s.admitExternalEffects(found)
+	return s.admitExternalEffects(next, found)
 }
 
 var linkToken = getNameToken("dblink_exec")
 
 // admitExternalEffects precedes a query with the effects found. Computed SQL can call dblink, but seldom does, so it pins no session.
-func (s *session) admitExternalEffects(found statementEffects) bool {
+func (s *session) admitExternalEffects(query *statement.Statement, found statementEffects) bool {
 	switch r := &s.router; {
 	case r.hasExternalState:
 		return true
 	case found&preparesStatement != 0:
 		r.hasExternalState = s.waitForPermit()
 		return r.hasExternalState
+	case query.Command == statement.CommandExecute && query.Name != "" && s.statements.entries[truncateName(query.Name)] == nil:
+		return true // It fails, and the router may then restore the statement and repeat it.
 	case found&computesSQL != 0 && s.definitionIndex.graph.hasToken[linkToken]:
 		return s.waitForPermit()
 	}

@@ -199,6 +199,19 @@ func listReplicas(ctx context.Context, relayURLs []string, noteHistory func(stri
 				}
 			}
 			add(addresses)
+			for _, followerURL := range listUnsubscribedFollowers(&status) {
+				followerURL = admin.ReplaceLoopbackHost(followerURL, relayHost)
+				requests.Go(func() {
+					follower, err := admin.GetStatus[admin.ReplicaStatus](ctx, followerURL)
+					mutex.Lock()
+					defer mutex.Unlock()
+					if address, isReplica := getGatewayAddress(&follower, followerURL); isReplica {
+						add([]string{address})
+					} else if err != nil || follower.Role == "relay" {
+						visit(followerURL)
+					}
+				})
+			}
 		})
 	}
 	mutex.Lock()
@@ -210,6 +223,22 @@ func listReplicas(ctx context.Context, relayURLs []string, noteHistory func(stri
 		return nil
 	}
 	return lastErr
+}
+
+// listUnsubscribedFollowers returns the admin URLs of the nodes that wait for the relay, as all do during an outage of the primary.
+func listUnsubscribedFollowers(status *admin.RelayStatus) []string {
+	return slices.DeleteFunc(slices.Clone(status.FollowerURLs), func(followerURL string) bool {
+		return slices.ContainsFunc(status.Subscribers, func(subscriber admin.SubscriberStatus) bool { return subscriber.AdminURL == followerURL })
+	})
+}
+
+// getGatewayAddress uses the host of adminURL for a gateway that listens on all addresses, or on the loopback one of that host.
+func getGatewayAddress(status *admin.ReplicaStatus, adminURL string) (address string, isReplica bool) {
+	host, port, err := net.SplitHostPort(status.GatewayAddress)
+	if adminHost := getURLHost(adminURL); net.ParseIP(host).IsUnspecified() || admin.IsLoopbackHost(host) && !admin.IsLoopbackHost(adminHost) {
+		host = adminHost
+	}
+	return net.JoinHostPort(host, port), err == nil && status.Role == "replica"
 }
 
 func getURLHost(text string) string {

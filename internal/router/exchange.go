@@ -221,7 +221,7 @@ func (e *exchange) fillBuffer(maxSize int) error {
 		} else if time.Since(e.silentSince) > silenceTimeout {
 			return &fault{kind: routing.FaultLost, cause: cause}
 		}
-	} else if e.silentSince = (time.Time{}); c.waitingAt.Load() < int64(e.startedAt.Sub(processStart)) {
+	} else if e.silentSince = (time.Time{}); !e.hasWaited() {
 		return nil // The wakeup was for an earlier request.
 	}
 	if action := s.decide(kind, routing.Attempt{Duration: time.Since(e.startedAt)}); action != routing.ActionContinue {
@@ -230,9 +230,17 @@ func (e *exchange) fillBuffer(maxSize int) error {
 	return nil
 }
 
+// hasWaited reports whether the replica's monitor has seen the request wait for a snapshot or a table.
+func (e *exchange) hasWaited() bool {
+	return e.connection.waitingAt.Load() >= int64(e.startedAt.Sub(processStart))
+}
+
 func (e *exchange) getLossKind() routing.Fault {
 	if e.isAttaching && e.connection.wasIdle {
 		return routing.FaultExpired
+	}
+	if e.pendingSize > 0 || len(e.connection.reader.Unread()) > 0 { // A gateway cannot report a crash in the middle of a message.
+		return routing.FaultStoreLost
 	}
 	return routing.FaultLost
 }
@@ -280,13 +288,10 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 func (e *exchange) relayResponse(message []byte) error {
 	span := e.session.span
 	r, comparable := &span.responses, message
-	isHidden, hasNamedStatement := span.statements.noteResponse(message)
-	if isHidden {
+	if isHidden := span.statements.noteResponse(message); isHidden {
 		return nil
 	}
-	switch isNew := !r.isVerifying(); message[0] {
-	case '1':
-		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew && hasNamedStatement
+	switch message[0] {
 	case 'E':
 		if r.delivery.HasError = true; e.lastError.getField('C') == pgerrcode.QueryCanceled {
 			e.session.routing.NoteCancellation()
@@ -302,10 +307,8 @@ func (e *exchange) relayResponse(message []byte) error {
 			e.hasSignaled = false
 			setResultTrue(message)
 		}
-	case '3':
-		r.delivery.HasChangedState = r.delivery.HasChangedState || isNew
 	case 'C':
-		if isNew {
+		if !r.isVerifying() {
 			noteCommandTag(&r.delivery, message[pgwire.HeaderSize:])
 		}
 	case 'T':
@@ -375,7 +378,7 @@ func noteCommandTag(delivery *routing.Delivery, tag []byte) {
 	switch command, _, _ := bytes.Cut(bytes.TrimSuffix(tag, []byte(pgwire.Terminator)), []byte(" ")); string(command) {
 	case "BEGIN", "START":
 		delivery.HasBegun = true
-	case "COMMIT", "ROLLBACK", "PREPARE", "DEALLOCATE", "DISCARD":
+	case "COMMIT", "ROLLBACK", "DISCARD":
 		delivery.HasChangedState = true
 	}
 }
@@ -452,7 +455,8 @@ func (e *exchange) checkResponses(isIdle bool) error {
 	if kind == routing.FaultPrimary && isIdle && e.session.routing.IsPinned() && e.lastError.getField('C') == pgerrcode.ReadOnlySQLTransaction {
 		return errPinnedToReplica
 	}
-	if action := e.session.decide(kind, routing.Attempt{Duration: time.Since(e.startedAt), NeedsPrimary: e.report.NeedsPrimary}); action != routing.ActionContinue {
+	attempt := routing.Attempt{Duration: time.Since(e.startedAt), NeedsPrimary: e.report.NeedsPrimary, HasWaited: e.hasWaited()}
+	if action := e.session.decide(kind, attempt); action != routing.ActionContinue {
 		return &fault{kind: kind, cause: e.lastError, action: action, isConnectionIdle: isIdle && !e.report.IsPinned}
 	}
 	e.session.server.metrics.faults.WithLabelValues(kind.String(), routing.ActionContinue.String()).Inc()

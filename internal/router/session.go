@@ -23,6 +23,9 @@ const (
 	// maxRequestSize keeps a request of several messages within the sockets' buffers. Its write could otherwise wait for
 	// a gateway that itself waits to write responses.
 	maxRequestSize = 32 << 10
+	// pipelineDelay is how long the router waits for the rest of a request. PostgreSQL runs messages on arrival and sends an error at
+	// once, for which a client may wait without a Flush.
+	pipelineDelay = 5 * time.Millisecond
 	// Messages above largeMessageSize share largeMessageBudget, which bounds the router's memory.
 	largeMessageSize   = 64 << 10
 	largeMessageBudget = 8 * pgwire.MaxMessageSize
@@ -113,6 +116,14 @@ func (s *session) relayRequests() error {
 // readRequest adds the client's next messages to the span, up to one that the gateway answers with a report.
 func (s *session) readRequest() error {
 	for requestSize := 0; ; {
+		if requestSize > 0 {
+			if hasInput, err := s.waitForInput(pipelineDelay); err != nil {
+				return err
+			} else if !hasInput {
+				s.span.finishRequest(endHeld)
+				return nil
+			}
+		}
 		messageType, size, err := s.peekMessage()
 		switch {
 		case err != nil:

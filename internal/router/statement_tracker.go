@@ -282,10 +282,10 @@ func (t *statementTracker) addPending(next pendingMessage) {
 	t.pending = append(t.pending, next)
 }
 
-// noteResponse reports whether message answers the router's own Describe, and whether it confirms a new named statement.
-func (t *statementTracker) noteResponse(message []byte) (isHidden, hasNamedStatement bool) {
+// noteResponse reports whether message answers the router's own Describe.
+func (t *statementTracker) noteResponse(message []byte) (isHidden bool) {
 	if !t.hasPendingMessages() {
-		return false, false
+		return false
 	}
 	answered := &t.pending[t.pendingIndex]
 	name := answered.statementName
@@ -295,12 +295,11 @@ func (t *statementTracker) noteResponse(message []byte) (isHidden, hasNamedState
 			t.set("", nil)
 		}
 		t.clearPending()
-		return false, false
+		return false
 	case '1':
 		if answered.prepared != nil {
 			t.create(name, answered.prepared)
 		}
-		hasNamedStatement = name != ""
 	case '2':
 		t.bindPortal(answered.portalName, t.find(name))
 	case '3':
@@ -312,7 +311,7 @@ func (t *statementTracker) noteResponse(message []byte) (isHidden, hasNamedState
 			t.noteDescription(answered, message)
 		}
 		if isHidden = answered.isHidden; message[0] == 't' {
-			return isHidden, false
+			return isHidden
 		}
 	case 'C':
 		t.noteCommandTag(answered, bytes.TrimSuffix(message[pgwire.HeaderSize:], []byte(pgwire.Terminator)))
@@ -320,14 +319,14 @@ func (t *statementTracker) noteResponse(message []byte) (isHidden, hasNamedState
 	case 'I', 's':
 		t.hasExecuted = true
 	default:
-		return false, false
+		return false
 	}
 	if answered.messageType != 'Q' {
 		if t.pendingIndex++; !t.hasPendingMessages() {
 			t.clearPending()
 		}
 	}
-	return isHidden, hasNamedStatement
+	return isHidden
 }
 
 func (t *statementTracker) bindPortal(name string, prepared *preparedStatement) {

@@ -3,11 +3,13 @@ package router
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -176,4 +178,39 @@ func testSnapshotNamesItsStore(t *testing.T, f *fleet) {
 	c := f.connect(t)
 	c.expect("BEGIN; SET TRANSACTION SNAPSHOT '"+strings.Join(parts[0], "-")+"'; ROLLBACK", "I")
 	c.expect("BEGIN; SET TRANSACTION SNAPSHOT '"+strings.Join(append(parts[0][:counterCount], parts[1][counterCount:]...), "-")+"'", "!22023 E")
+}
+
+func testErrorNeedsNoFlush(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.send(&pgproto3.Parse{Query: "TABLE missing"}, &pgproto3.Bind{}, &pgproto3.Execute{})
+	if transcript := c.receive(1); transcript[0] != "!42P01" {
+		t.Errorf("got %q before the Sync", transcript)
+	}
+	c.send(&pgproto3.Sync{})
+	c.expectResponse("Sync", "I")
+}
+
+// testRefusalAfterFlushIsRetried prepares as asyncpg does. The statement raises the SQLSTATE of a missing table on replica 0.
+func testRefusalAfterFlushIsRetried(t *testing.T, f *fleet) {
+	f.migrate(t, `CREATE FUNCTION refuse_on(port int) RETURNS int LANGUAGE plpgsql STABLE AS
+		'BEGIN IF inet_server_port() = port THEN RAISE object_not_in_prerequisite_state; END IF; RETURN 1; END'`)
+	c := f.connect(t)
+	c.send(&pgproto3.Parse{Name: "read", Query: "SELECT refuse_on(" + f.getPort(0) + ")"}, &pgproto3.Flush{})
+	c.receive(1)
+	f.addRoute(t, 1)
+	c.expectExecution("read", "1 I")
+}
+
+func testTransactionSurvivesShutdownOfStore(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.expect("BEGIN; SELECT count(*) FROM item", "1000 T")
+	f.addRoute(t, 1)
+	processID := f.GetReplicaStatus(t, 0).StorePID
+	testsupport.RequireNoError(t, syscall.Kill(processID, syscall.SIGINT))
+	pgtest.WaitUntil(t, "the store has restarted", func() bool {
+		status := f.GetReplicaStatus(t, 0)
+		return status.StorePID != processID && status.State == admin.ReplicaServing
+	})
+	f.waitForRoute(t, 0, admin.RouteServing)
+	c.expect("SELECT count(*) FROM item", "1000 T")
 }

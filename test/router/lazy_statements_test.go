@@ -30,8 +30,11 @@ func TestRequestsOnReplicas(t *testing.T) {
 		namedTest{"canceled statement", testCanceledStatementIsNotReplayed},
 		namedTest{"signal", testSignalReachesRead},
 		namedTest{"ended transaction", testEndedTransactionFreesItsSlot},
+		namedTest{"pipeline without Flush", testErrorNeedsNoFlush},
+		namedTest{"refusal after Flush", testRefusalAfterFlushIsRetried},
 		namedTest{"dblink", testComputedLinkRunsOnce},
-		namedTest{"snapshot", testSnapshotNamesItsStore})
+		namedTest{"snapshot", testSnapshotNamesItsStore},
+		namedTest{"shutdown of a store", testTransactionSurvivesShutdownOfStore})
 }
 
 func TestRequestsOnThePrimary(t *testing.T) {
@@ -110,6 +113,7 @@ func testOlderCopyIsNotShared(t *testing.T, f *fleet) {
 	f.migrate(t, "CREATE TABLE shadowed AS SELECT 100 AS value; GRANT SELECT ON shadowed TO app; CREATE SCHEMA app AUTHORIZATION app")
 	earlier, later := f.connect(t), f.connect(t)
 	earlier.prepare("read", "TABLE shadowed")
+	earlier.expectExecution("read", "100 I")
 	f.migrate(t, "CREATE TABLE app.shadowed AS SELECT 200 AS value; GRANT SELECT ON app.shadowed TO app")
 	// The earlier client's transaction holds replica 0's connection, so that the later one prepares on replica 1.
 	earlier.expect("BEGIN", "T")

@@ -9,11 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// pendingGenerators have found a bug that is still open. The flag -pending runs them.
-var pendingGenerators = []string{
-	"faults",
-}
-
 // oracleFixture has the objects that no episode changes.
 const oracleFixture = `
 	CREATE SCHEMA tenant;

@@ -25,7 +25,6 @@ import (
 var (
 	episodeCount    = flag.Uint64("episodes", 1, "number of episodes of each generator in TestRouterAnswersLikePostgreSQL, from -first-seed on")
 	stepCount       = flag.Int("steps", 150, "number of steps in each of those episodes")
-	includesPending = flag.Bool("pending", false, "also run the generators of pendingGenerators")
 	minimizeTime    = flag.Duration("minimize", 0, "time for removing steps from an episode that has failed")
 	responseTimeout = flag.Duration("response-timeout", clustertest.Timeout, "time after which a request of an episode counts as blocked")
 )
@@ -48,7 +47,7 @@ func TestRouterAnswersLikePostgreSQL(t *testing.T) {
 			t.Parallel()
 			servers := startOracleServers(t, hasPrimary)
 			for _, generator := range listOracleGenerators() {
-				if generator.needsPrimary && !hasPrimary || slices.Contains(pendingGenerators, generator.name) && !*includesPending {
+				if generator.needsPrimary && !hasPrimary {
 					continue
 				}
 				t.Run(generator.name, func(t *testing.T) {

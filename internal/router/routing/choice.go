@@ -37,13 +37,23 @@ func (s *Session) getMaxStaleness(r *Replica) time.Duration {
 	return s.maxStaleness
 }
 
+// meetsBound reports whether r is clearly fresh enough for the session. The default bound can differ between replicas.
+func (s *Session) meetsBound(r *Replica) bool {
+	return r.Staleness <= s.getMaxStaleness(r)-stalenessMargin
+}
+
+// isFresher reports whether r is clearly fresher than other, or has a bound that it meets while other exceeds its own.
+func (s *Session) isFresher(r, other *Replica) bool {
+	return r.Staleness < other.Staleness-stalenessMargin || s.meetsBound(r) && other.Staleness > s.getMaxStaleness(other)
+}
+
 func (s *Session) getRank(fleet Fleet, r *Replica) rank {
 	switch {
 	case !r.IsServing:
 		return rankUnusable
 	case !s.keepsTypes(r):
 		return rankOtherTypes
-	case r.Staleness > s.getMaxStaleness(r)-stalenessMargin && fleet.isLagging(r):
+	case !s.meetsBound(r) && slices.ContainsFunc(fleet, func(other Replica) bool { return other.IsServing && s.isFresher(&other, r) }):
 		return rankStale
 	case r.ID == s.seenOn || hasReached(r.Point, s.Seen):
 		return rankFit

@@ -161,7 +161,9 @@ func (m *model) runGroup() {
 			case isRefusal:
 				m.check(!hasDelivered, "a refusal is hidden after a part of the response")
 				refusals[s.Replica]++
-				slowCount += int(attempt.Duration / time.Second)
+				if fault != FaultMissing { // Each replica gets such a request once, which choose checks.
+					slowCount += int(attempt.Duration / time.Second)
+				}
 			case fault == FaultHistory:
 				refusals[s.Replica]++
 			case fault != FaultExpired && fault != FaultMismatch:

@@ -78,8 +78,9 @@ func (a Action) String() string { return actionNames[a] }
 const (
 	// quickRefusalTime is the duration up to which a refusal has neither waited nor done much work.
 	quickRefusalTime = 100 * time.Millisecond
-	maxSlowRefusals  = 2
-	maxLossWeight    = 3
+	// maxSlowRefusals does not count those for a missing table, which any other replica may have.
+	maxSlowRefusals = 2
+	maxLossWeight   = 3
 	// storeLossWeight lets a request that stops a store run once more.
 	storeLossWeight = 2
 )
@@ -144,6 +145,7 @@ type request struct {
 	slowRefusalCount, lossWeight        int
 	hasRepeatedConflict, hasRaisedBound bool
 	hasDelivered, hasLeftPrimary        bool
+	hasWaitedForTable                   bool
 }
 
 // NewSession returns the state of a client that is logging in.
@@ -233,6 +235,8 @@ func (s *Session) FinishFailedGroup() byte {
 type Attempt struct {
 	Duration   time.Duration
 	IsCanceled bool
+	// HasWaited is set if the replica has reported a wait during the attempt.
+	HasWaited bool
 	// NeedsPrimary is that of the attempt's report.
 	NeedsPrimary bool
 	// ReadsNoData is set if the span's answer is the same on any server.
@@ -265,7 +269,7 @@ func (s *Session) decideOnReplica(fault Fault, attempt Attempt, fleet Fleet, bud
 		}
 		return ActionContinue
 	case FaultStale, FaultConflict, FaultMissing:
-		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.group.hasDelivered &&
+		if canReplay && !s.span.isInterrupted && !s.span.isPinned && !s.request.hasDelivered &&
 			(fault == FaultStale && s.retryUnderHigherBound(attempt) || s.retryRefusal(fault, attempt, fleet, budget, now)) {
 			return ActionReplay
 		}
@@ -275,7 +279,7 @@ func (s *Session) decideOnReplica(fault Fault, attempt Attempt, fleet Fleet, bud
 			return s.giveUp(false)
 		}
 		if canReplay && (fault == FaultWaiting && s.retryUnderHigherBound(attempt) ||
-			s.hasBetterReplica(fault, fleet) && s.retryLoss(fault, budget, now)) {
+			s.hasBetterReplica(fault, fleet) && s.retryLoss(fault, budget, now) || fault == FaultWaiting && s.skipWait(fleet, budget, now)) {
 			return ActionReplay
 		}
 		return ActionContinue
@@ -321,15 +325,15 @@ func (s *Session) giveUp(mayResend bool) Action {
 	}
 }
 
-// hasBetterReplica reports whether a replica that the request has not tried would serve it sooner than the present one.
+// hasBetterReplica reports whether a replica that has not refused the request would serve it sooner than the present one.
 func (s *Session) hasBetterReplica(fault Fault, fleet Fleet) bool {
 	current := fleet.Find(s.Replica)
 	isCurrentDown := current == nil || !current.IsServing
 	return slices.ContainsFunc(fleet, func(r Replica) bool {
-		if r.ID == s.Replica || !r.IsServing || slices.Contains(s.request.tried, r.ID) || !isCurrentDown && !s.keepsTypes(&r) {
+		if r.ID == s.Replica || !r.IsServing || slices.Contains(s.request.refusers, r.ID) || !isCurrentDown && !s.keepsTypes(&r) {
 			return false
 		}
-		isFresher := isCurrentDown || r.Staleness < current.Staleness-stalenessMargin
+		isFresher := isCurrentDown || s.isFresher(&r, current)
 		return isFresher || fault == FaultBehind && hasReached(r.Point, s.Seen)
 	})
 }
@@ -345,17 +349,32 @@ func (s *Session) retryLoss(fault Fault, budget *Budget, now time.Time) bool {
 	if r.lossWeight > maxLossWeight || !budget.takeToken(fault, now) {
 		return false
 	}
+	if fault == FaultWaiting || fault == FaultBehind { // The better replica can be one that has had no connection a moment ago.
+		s.ClearExclusions()
+	}
 	s.Exclude(s.Replica)
+	return true
+}
+
+// skipWait leaves a replica that makes the request wait, after another one has made it wait in vain for a table. Only the last
+// replica waits again, so that a table which all lack costs two waits in a fleet of any size.
+func (s *Session) skipWait(fleet Fleet, budget *Budget, now time.Time) bool {
+	if !s.request.hasWaitedForTable || !s.HasAlternative(fleet, func(ReplicaID) bool { return true }) || !budget.takeToken(FaultMissing, now) {
+		return false
+	}
+	s.Exclude(s.Replica)
+	s.request.refusers = append(s.request.refusers, s.Replica)
 	return true
 }
 
 func (s *Session) retryRefusal(fault Fault, attempt Attempt, fleet Fleet, budget *Budget, now time.Time) bool {
 	r, isSlow := &s.request, attempt.Duration > quickRefusalTime
 	// The replicas of a primary that is down are all stale, and each would make the request wait as long.
-	if isSlow && r.slowRefusalCount >= maxSlowRefusals ||
+	if isSlow && fault != FaultMissing && r.slowRefusalCount >= maxSlowRefusals ||
 		(isSlow || attempt.IsInOutage) && fault == FaultStale && !s.hasBetterReplica(fault, fleet) {
 		return false
 	}
+	s.ClearExclusions()
 	s.Exclude(s.Replica)
 	_, bestRank := s.findBestNow(fleet)
 	hasOther := bestRank < rankStale || bestRank == rankStale && fault != FaultStale
@@ -368,10 +387,11 @@ func (s *Session) retryRefusal(fault Fault, attempt Attempt, fleet Fleet, budget
 	} else {
 		r.hasRepeatedConflict, r.tried = true, slices.DeleteFunc(r.tried, func(id ReplicaID) bool { return id == s.Replica })
 	}
-	if isSlow {
+	if isSlow && fault != FaultMissing {
 		r.slowRefusalCount++
 	}
 	if fault == FaultMissing {
+		r.hasWaitedForTable = r.hasWaitedForTable || attempt.HasWaited
 		s.postponeBalancing(now.Add(affinityTime))
 	}
 	return true
