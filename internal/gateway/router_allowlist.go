@@ -28,6 +28,9 @@ var (
 	errRowLocation   = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 		Message: "cannot read the system column ctid on a replica: on the primary, its values identify other rows",
 		Hint:    "Read it outside a READ ONLY transaction."}
+	errHiddenRecoveryFailure = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
+		Message: "the query can call a function that only the primary runs, such as pg_notify" + hiddenErrorSuffix,
+		Hint:    "Run it outside a READ ONLY transaction."}
 )
 
 // allowlistCache holds the allowlist of the newest catalog revision that a router has needed.
@@ -122,6 +125,8 @@ func (s *session) checkAllowlist(next *statement.Statement) bool {
 	case s.transaction.isExplicit:
 		if needs&allowlist.ReadsRowLocation != 0 {
 			s.fail(errRowLocation)
+		} else if needs&allowlist.FailsInRecovery != 0 && next.Kind == statement.Query && s.block.Load().latestEffects&catchesErrors != 0 {
+			s.fail(errHiddenRecoveryFailure)
 		}
 	case needs&(allowlist.MayWrite|allowlist.ReadsRowLocation) != 0:
 		s.fail(errMayWrite)

@@ -159,6 +159,8 @@ func testStatementsOutsideTheAllowlist(t *testing.T, f *fleet) {
 	c.expect(onReplica+", \"Gr\xf6\xdfe\"()", "f f I")
 	c.expect("BEGIN READ ONLY", "T")
 	c.expect(onReplica+", add_if(false), count_locks(); COMMIT", "t f t I")
+	c.expect("BEGIN READ ONLY", "T")
+	c.expect("SELECT notify_quietly()", "!55000 E") // The primary would send the notification.
 }
 
 func testAllowlistFollowsDefinitions(t *testing.T, f *fleet) {

@@ -32,8 +32,9 @@ var portableFunctions = strings.Fields(`
 	pg_has_role has_any_column_privilege has_column_privilege has_database_privilege has_function_privilege has_schema_privilege
 	has_sequence_privilege has_table_privilege has_type_privilege row_security_active pg_advisory_unlock_all`)
 
-// stableWriters assign a transaction ID, although they are declared STABLE.
-var stableWriters = []string{"pg_current_xact_id", "txid_current"}
+// recoveryFailures are the functions with FailsInRecovery. Some are not declared VOLATILE.
+var recoveryFailures = strings.Fields(`pg_notify pg_logical_emit_message pg_current_xact_id txid_current
+	pg_current_wal_lsn pg_current_wal_insert_lsn pg_current_wal_flush_lsn pg_walfile_name pg_walfile_name_offset`)
 
 // objectNameTypes holds the reg* types whose values are OIDs of one server. Those of text search serve as names in ordinary queries.
 var objectNameTypes = map[string]uint32{
@@ -133,7 +134,9 @@ func (b *builtins) addFunction(function *builtinFunction, runsSQL bool) {
 		needs = ReadsClientAddress
 	case slices.Contains(portableFunctions, function.name):
 		return
-	case function.volatility == "v", runsSQL, slices.Contains(stableWriters, function.name):
+	case slices.Contains(recoveryFailures, function.name):
+		needs = MayWrite | FailsInRecovery
+	case function.volatility == "v", runsSQL:
 		needs = MayWrite
 	case hasObjectNames, function.volatility == "s" && !function.isOperatorOrCast:
 		needs = DescribesServer

@@ -31,6 +31,8 @@ const (
 	// ReadsClientAddress is set by inet_client_addr, and HasAddressPolicy instead if a policy calls that.
 	ReadsClientAddress
 	HasAddressPolicy
+	// FailsInRecovery is set by a function that the primary allows in a READ ONLY transaction, but a standby does not.
+	FailsInRecovery
 )
 
 // Table has the Needs of the references that have any.
