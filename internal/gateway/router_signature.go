@@ -6,6 +6,7 @@ import (
 )
 
 // handleRoutedParse also describes a named query. The result of another command depends on the session, and a write would keep its lock.
+// Only routers of release 4bb018a, which run beside newer replicas during an upgrade, use that signature.
 func (s *session) handleRoutedParse(message []byte) {
 	fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 	name := string(fields.ReadName())

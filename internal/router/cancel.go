@@ -32,8 +32,8 @@ var (
 func (s *session) cancelRequest() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.requestNumber.Load()%2 == 0 && rawsocket.HasInput(s.socket) { // The client has sent its request, and the session is busy with an export.
-		s.cancelsNextRequest.Store(true)
+	if number := s.requestNumber.Load(); number%2 == 0 && rawsocket.HasInput(s.socket) { // The client has sent its request, and the session is busy with an export.
+		s.canceledNumber.Store(number + 1)
 	}
 	s.isCanceled.Store(true)
 	if c := s.connection; c != nil {

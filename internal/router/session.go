@@ -67,12 +67,13 @@ type session struct {
 	dialect           statement.Dialect
 	dialectParameters parameterSet
 
-	// requestNumber is odd while the session serves a request. watchedNumber is its value at the watchdog's latest check.
+	// requestNumber is odd while the session reads or serves a request. watchedNumber is its value at the watchdog's latest check.
 	requestNumber atomic.Uint64
 	watchedNumber uint64
 	// isCanceled is set from a cancel request to the next request that the client sends after a response.
-	// cancelsNextRequest is set if the client had sent that one already.
-	isCanceled, cancelsNextRequest atomic.Bool
+	isCanceled atomic.Bool
+	// canceledNumber is the requestNumber of a request that was canceled before the session began to read it.
+	canceledNumber atomic.Uint64
 	// hasClientLeft and isTerminated end the session at its next read from the client.
 	hasClientLeft, isTerminated atomic.Bool
 	// isReadInterrupted makes peekMessage return errReadInterrupted instead of waiting.
@@ -100,7 +101,6 @@ func (s *session) relayRequests() error {
 			continue
 		}
 		if err == nil {
-			s.requestNumber.Add(1)
 			err = s.serveRequest()
 			s.requestNumber.Add(1)
 		}
@@ -109,6 +109,9 @@ func (s *session) relayRequests() error {
 		}
 		if s.releaseMessageMemory(); err != nil {
 			return err
+		}
+		if s.statements.size > maxStatementSetSize {
+			return errTooManyStatements
 		}
 	}
 }
@@ -172,8 +175,12 @@ func (s *session) beginRequest() {
 	if s.span == nil {
 		s.span = newSpan(s.routing.Status(), &s.statements, s.parameters)
 	}
+	number := s.requestNumber.Add(1)
 	if requests := s.span.requests; s.span.isAtGroupStart() || len(requests) > 0 && requests[len(requests)-1].end == endFlush {
-		s.isCanceled.Store(s.cancelsNextRequest.Swap(false))
+		s.isCanceled.Store(false)
+	}
+	if s.canceledNumber.Load() == number {
+		s.isCanceled.Store(true)
 	}
 	if s.span.isFull(s.routing.CanMoveToPrimary()) {
 		s.routing.NoteTruncation(s.span.truncate())

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 	"unique"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
@@ -149,21 +150,30 @@ func (p *preparedStatement) appendStub(output []byte, name string) []byte {
 	return pgwire.AppendMessage(output, 'P', name, pgwire.Terminator, pgwire.Terminator, types)
 }
 
+// maxStatementSetSize bounds the router's memory for one session. No server's limit does, because a connection has only some of the statements.
+const maxStatementSetSize = 256 << 20
+
+var errTooManyStatements = pgwire.NewError(pgerrcode.ProgramLimitExceeded,
+	"terminating connection because its prepared statements exceed %d bytes in the router", maxStatementSetSize)
+
+func (p *preparedStatement) getSize() int {
+	const fixedSize = 300
+	return fixedSize + len(p.source)
+}
+
 // statementSet is a session's statements between two spans. The unnamed one has the empty name.
 type statementSet struct {
 	byName map[string]*preparedStatement
-	// hash covers the named statements, and sqlCount counts those of PREPARE.
-	hash     uint64
-	sqlCount int
+	// hash and size cover the named statements, and sqlCount counts those of PREPARE.
+	hash           uint64
+	size, sqlCount int
 }
 
 // set removes the statement if prepared is nil.
 func (s *statementSet) set(name string, prepared *preparedStatement) {
-	if previous := s.byName[name]; previous != nil && name != "" {
-		s.hash -= maphash.Comparable(hashSeed, previous.sharedSource)
-		if previous.isFromSQL() {
-			s.sqlCount--
-		}
+	if name != "" {
+		s.count(s.byName[name], -1)
+		s.count(prepared, 1)
 	}
 	if prepared == nil {
 		delete(s.byName, name)
@@ -172,11 +182,18 @@ func (s *statementSet) set(name string, prepared *preparedStatement) {
 	if s.byName == nil {
 		s.byName = map[string]*preparedStatement{}
 	}
-	if s.byName[name] = prepared; name != "" {
-		s.hash += maphash.Comparable(hashSeed, prepared.sharedSource)
+	s.byName[name] = prepared
+}
+
+// count adds a statement to the totals, or subtracts it if sign is -1. It accepts nil.
+func (s *statementSet) count(counted *preparedStatement, sign int) {
+	if counted == nil {
+		return
 	}
-	if prepared.isFromSQL() {
-		s.sqlCount++
+	s.hash += uint64(sign) * maphash.Comparable(hashSeed, counted.sharedSource)
+	s.size += sign * counted.getSize()
+	if counted.isFromSQL() {
+		s.sqlCount += sign
 	}
 }
 

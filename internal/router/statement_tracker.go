@@ -163,6 +163,10 @@ func (t *statementTracker) commit() {
 	for name, prepared := range t.delivered {
 		t.committed.set(name, prepared)
 	}
+	const maxReusedCount = 64 // Clearing a map takes time in proportion to the most that it has held.
+	if len(t.attempt) > maxReusedCount {
+		t.attempt, t.delivered = nil, nil
+	}
 	clear(t.delivered)
 	clear(t.attempt)
 	t.undeliveredNames = t.undeliveredNames[:0]

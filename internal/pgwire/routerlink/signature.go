@@ -35,11 +35,6 @@ func MatchSignatures(a, b uint64) bool {
 	return a == b || a&^userTypeBits == b&^userTypeBits && min(a&userTypeBits, b&userTypeBits) == 0
 }
 
-// Matches reports whether a client cannot tell other from d.
-func (d Definition) Matches(other Definition) bool {
-	return d.Source == other.Source && d.Settings == other.Settings && MatchSignatures(d.Signature, other.Signature)
-}
-
 // AddResponse takes the responses to a Describe. body may be a prefix.
 func (s *Signature) AddResponse(responseType byte, body []byte) {
 	const originSize, typeLengthSize, modifierSize, formatSize = 6, 2, 4, 2

@@ -13,10 +13,10 @@
 //  2. A span that may have had an effect outside its replica is never sent again, in whole or in part.
 //  3. A session whose state exists only in its connection never gets another one. It ends with that connection.
 //  4. A transaction continues after a fault only by a replay. If that is impossible, the client gets an error in that transaction.
-//  5. A canceled request is never sent again.
+//  5. A canceled request is never sent again, nor is the span that contains it.
 //  6. Apart from one repetition at the start of an outage, a request goes to a replica that has refused it at most once more.
-//     It is repeated at most maxSlowRefusals times after a
-//     slow refusal and maxLossWeight times after a lost connection, and reaches at most two stores that stop during it.
+//     It is repeated at most maxSlowRefusals times after a slow refusal other than for a missing table, and maxLossWeight times
+//     after a lost connection. It reaches at most two stores that it may have crashed.
 //  7. Each repetition takes a token from the Budget of its cause, so faults of one kind cannot exhaust the retries of another.
 //  8. A span that may have reached the primary is never sent again. If its connection ends, so does the session.
 //  9. A span moves to the primary only before the client has received a BEGIN's completion, an error, or a part of its latest request's response.
