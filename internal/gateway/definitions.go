@@ -94,6 +94,7 @@ const describeDefinitionsSQL = `
 		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m),
 		CASE WHEN prosecdef AND pronamespace <> 'slipstream'::regnamespace AND pg_has_role(proowner, 'slipstream_superusers', 'USAGE')
 			THEN '` + superuserWord + `' END,
+		CASE WHEN prosecdef THEN '` + definerWord + `' END,
 		CASE WHEN prolang IN (12, 13) AND provolatile = 'v' THEN '` + nativeCodeWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')

@@ -11,11 +11,9 @@ import (
 	"slipstream/internal/pgwire/routerlink"
 )
 
-// A router's sessions take turns on a backend, whose caches no command lists. Invariants:
-//
-//  1. A session uses another one's cached plan only if that was made under the same definitions, and under the values that the session
-//     now has of all parameters that a plan can hold. The router restores settings with ordinary statements, so the gateway sees each change.
-//  2. It uses a function that another one has compiled only if it would have compiled it alike. Nothing but a new backend compiles it again.
+// A router's sessions take turns on a backend, whose caches no command lists. A session uses another one's cached plan only if that was
+// made under the same definitions, and under the values that the session now has of all parameters that a plan can hold.
+// The router restores settings with ordinary statements, so the gateway sees each change.
 
 // settingClass says which cached plans can hold a parameter's value.
 type settingClass uint8
@@ -52,23 +50,9 @@ type cachedPlans struct {
 	haveOtherSettings, haveOtherIdentity bool
 	// catalogRevision is that of the oldest plan. PostgreSQL keeps a plan when a new object hides one that it uses.
 	catalogRevision uint64
-	// needDiscard is set while invariant 1 forbids their use. hasQueuedDiscard is set from a discard to the end of its group.
+	// needDiscard is set while the session must not use them. hasQueuedDiscard is set from a discard to the end of its group.
 	needDiscard, hasQueuedDiscard bool
 }
-
-// compiledFunctions describes the functions that a routed session's backend may have compiled.
-type compiledFunctions struct {
-	// haveUserTypes is set by declaresUserType, first at catalogRevision, and haveForeignUserTypes by a later Attach of another session.
-	haveUserTypes, haveForeignUserTypes bool
-	catalogRevision                     uint64
-	// haveBackslashes is set by hasBackslash, and haveForeignBackslashes by a later Attach of another session.
-	haveBackslashes, haveForeignBackslashes bool
-	// loginDialect is the session's before its first statement.
-	loginDialect statement.Dialect
-}
-
-var errCompiledFunctions = pgwire.NewError(pgerrcode.ConnectionFailure,
-	"the connection has compiled a function for another client, under other definitions or another standard_conforming_strings")
 
 func (p *cachedPlans) noteAssignment(class settingClass) {
 	switch class {
@@ -113,22 +97,19 @@ func (s *session) prepareRoutedQuery(query *statement.Statement, found statement
 			if assignment.Name.IsKnown {
 				r.notePlanAssignment(statement.LowerASCII(assignment.Name.Value))
 			} else if s.definitionIndex.graph.namesDefinition(query.Words) { // The store's report would follow the use of its plans.
-				reached.effects |= assignsPlanSetting
+				reached.effects |= assignsPlanSetting | changesSchemas
 			}
 		}
 	}
 	if found&computesSQL != 0 || query.Command == statement.CommandDo { // The trace shows its commands only after they have run.
-		reached.effects |= assignsPlanSetting | hasBackslash
+		reached.effects |= assignsPlanSetting | changesSchemas | hasBackslash
 	}
-	functions := &r.functions
-	hasOtherSyntax := reached.effects&hasBackslash != 0 && s.dialect.BackslashEscapes != functions.loginDialect.BackslashEscapes
-	hasOtherTypes := reached.effects&declaresUserType != 0 && functions.catalogRevision != s.server.config.Publisher.CatalogRevision()
-	// The router repeats the request on another connection. It cannot for a pinned session, which would end.
-	if (hasOtherSyntax && functions.haveForeignBackslashes || hasOtherTypes && functions.haveForeignUserTypes) && !s.isPinned() {
-		s.abort(errCompiledFunctions)
+	if found&computesSQL != 0 && r.functions.hasUnknownSchemas {
+		reached.effects |= declaresAmbiguousType
+	}
+	if !s.admitCompiledFunctions(reached.effects) {
 		return false
 	}
-	r.isPrivate = r.isPrivate || hasOtherSyntax
 	s.noteReachedState(reached)
 	s.prepareRoutedPlanning()
 	r.plans.haveImmutableCalls = r.plans.haveImmutableCalls || reached.effects&callsImmutableFunction != 0
@@ -155,18 +136,15 @@ func (s *session) noteReachedState(reached reachedState) {
 	if effects&assignsRole != 0 {
 		r.plans.noteAssignment(settingInImmutableCalls)
 	}
-	if effects&declaresUserType != 0 && !r.functions.haveUserTypes {
-		r.functions.haveUserTypes, r.functions.catalogRevision = true, s.server.config.Publisher.CatalogRevision()
-	}
 	r.hasRunNativeCode = r.hasRunNativeCode || effects&runsNativeCode != 0
-	r.functions.haveBackslashes = r.functions.haveBackslashes || effects&hasBackslash != 0
 	r.hasUnknownPlaceholder = r.hasUnknownPlaceholder || effects&assignsUnusualName != 0
-	r.isPrivate = r.isPrivate || effects&(declaresAmbiguousType|runsNativeCode) != 0
+	r.isPrivate = r.isPrivate || effects&runsNativeCode != 0
 	s.hasRandomSeed = s.hasRandomSeed || effects&seedsGenerator != 0
 }
 
 // notePlanAssignment takes a lower-case name. A custom parameter counts as one of a library until an export has found its placeholder.
 func (r *routerSession) notePlanAssignment(name string) {
+	r.functions.hasUnknownSchemas = r.functions.hasUnknownSchemas || affectsSchemas(name)
 	switch {
 	case isGatewaySetting(name):
 	case r.placeholders[name]:
@@ -180,6 +158,9 @@ func (r *routerSession) notePlanAssignment(name string) {
 
 // finishRoutedPlanning ends a group. Outside a transaction the session's settings are the backend's, and so those of any later plan.
 func (s *session) finishRoutedPlanning() {
+	if r := &s.router; !s.transaction.isExplicit && !r.hasChangedSettings {
+		r.functions.hasUnknownSchemas = false
+	}
 	p := &s.router.plans
 	if p.hasQueuedDiscard && s.hasError { // The store may have skipped it.
 		p.exist, p.areForeign, p.haveImmutableCalls, p.haveOtherSettings, p.needDiscard = true, true, true, true, true
@@ -210,8 +191,8 @@ func (s *session) handOverBackend(attach routerlink.Attach) bool {
 	if attach.IsSameSession {
 		return true
 	}
-	p, functions, catalogRevision := &s.router.plans, &s.router.functions, s.server.config.Publisher.CatalogRevision()
-	if functions.haveUserTypes && functions.catalogRevision != catalogRevision {
+	p, catalogRevision := &s.router.plans, s.server.config.Publisher.CatalogRevision()
+	if !s.router.functions.handOver(catalogRevision) {
 		s.abort(errCompiledFunctions)
 		return false
 	}
@@ -221,6 +202,5 @@ func (s *session) handOverBackend(attach routerlink.Attach) bool {
 		return false
 	}
 	p.areForeign = p.exist
-	functions.haveForeignBackslashes, functions.haveForeignUserTypes = functions.haveBackslashes, functions.haveUserTypes
 	return true
 }

@@ -268,6 +268,7 @@ func (s *session) reportToRouter() {
 		report.Statements = append(report.Statements, changed)
 	}
 	clear(s.statements.changedNames)
+	report.CompiledSchemas = r.functions.schemas
 	if report.IsPinned, report.IsPrivate = s.isPinned(), r.isPrivate; !s.transaction.isExplicit {
 		s.notePin()
 	}

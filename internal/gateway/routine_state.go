@@ -26,6 +26,8 @@ const (
 	// assignsPlanSetting stands for a built-in parameter of the class settingInPlans, or one whose name is computed.
 	assignsPlanSetting
 	assignsRole
+	// changesSchemas is set if it may run other code under another search path or role.
+	changesSchemas
 	// assignsUnusualName is set by statement.HiddenUnusualName.
 	assignsUnusualName
 	// declaresUserType is set by a variable whose type is not built in. declaresAmbiguousType is set if several schemas have its name.
@@ -43,8 +45,11 @@ type definitionState struct {
 	declaredTypes []statement.DeclaredType
 }
 
-// nativeCodeWord is the word that describeDefinitionsSQL gives a volatile function in C.
-const nativeCodeWord = "slipstream_native_code"
+// These are the words that describeDefinitionsSQL gives a volatile function in C, and a SECURITY DEFINER function.
+const (
+	nativeCodeWord = "slipstream_native_code"
+	definerWord    = "slipstream_definer"
+)
 
 var setConfigWord = getNameWord("set_config")
 
@@ -65,7 +70,9 @@ func (b *definitionBody) inspectState(name, source string, clauses [][]byte) {
 			}
 		}
 	}
+	changesLookup := code.ComputesName || slices.Contains(b.words, getNameWord(definerWord))
 	for assigned := range code.AssignedNames {
+		changesLookup = changesLookup || affectsSchemas(assigned)
 		switch {
 		case statement.IsCustomSettingName(assigned):
 			state.customNames = append(state.customNames, assigned)
@@ -78,6 +85,7 @@ func (b *definitionBody) inspectState(name, source string, clauses [][]byte) {
 	hasStoredCall := slices.Contains(b.words, setConfigWord) && !code.Calls["set_config"] // The source of a tree has no arguments.
 	for effect, isPresent := range map[stateEffects]bool{
 		assignsPlanSetting:     code.ComputesName || hasStoredCall,
+		changesSchemas:         changesLookup || hasStoredCall,
 		seedsGenerator:         code.HiddenState&statement.HiddenSeed != 0 || slices.Contains(b.words, setSeedWord),
 		assignsUnusualName:     code.HiddenState&statement.HiddenUnusualName != 0,
 		runsNativeCode:         slices.Contains(b.words, getNameWord(nativeCodeWord)),

@@ -43,6 +43,8 @@ type connection struct {
 	parameters   parameterSet
 	// owner is the session whose requests alone have changed the connection since it got that session's state, or nil.
 	owner *session
+	// compiledSchemas is that of the latest report.
+	compiledSchemas string
 	// attachedKey identifies the session of the latest Attach that the gateway has accepted.
 	attachedKey pgwire.CancelKey
 	// privateState, unless it is nil, belongs to the only session that may use the connection.
@@ -145,7 +147,8 @@ func (s *server) openConnection(r *replica, p *pool, client pgwire.Peer) (c *con
 	defer cancel()
 	defer context.AfterFunc(s.stopped, cancel)()
 	if c, err = s.dialReplica(ctx, r, p.parameters,
-		p.addDefaults(routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket, HasPrimary: p.credentials != nil})); err != nil {
+		p.addDefaults(routerlink.Hello{Purpose: routerlink.PurposeSession, Client: client, Ticket: p.ticket, ReadsCompiledSchemas: true,
+			HasPrimary: p.credentials != nil})); err != nil {
 		return nil, nil, err
 	}
 	socket := c.socket

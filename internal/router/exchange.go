@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,8 @@ func (e *exchange) readMessage() ([]byte, error) {
 			if e.report = routerlink.ReadReport(&fields); fields.IsMalformed {
 				return nil, &fault{kind: routing.FaultLost, cause: pgwire.ErrMalformedMessage}
 			}
-			if c.state.apply(&e.report); e.report.IsPrivate {
+			c.compiledSchemas = cmp.Or(e.report.CompiledSchemas, c.compiledSchemas)
+			if c.state.apply(&e.report); e.report.IsPrivate || c.compiledSchemas != "" && e.session.state.changesSchemas {
 				c.privateState = &e.session.state
 			}
 			return message, nil
@@ -261,6 +263,8 @@ func (e *exchange) classifyFatalError(fatal *replicaError) error {
 		if lost.kind = routing.FaultHistory; e.session.confirmRestart() {
 			lost.kind = routing.FaultExpired
 		}
+	case code == routerlink.CodeOtherSchemas:
+		e.session.state.changesSchemas, lost.kind = true, routing.FaultExpired
 	case e.isAttaching && code == routerlink.CodeOtherHostRule:
 		e.session.joinAddressPool()
 		lost.kind = routing.FaultExpired

@@ -143,8 +143,10 @@ func (c *claim) canUse(idle *connection) bool {
 	if idle.backend != nil {
 		return idle == c.preferred
 	}
-	return c.state != nil && idle.partition.pool == c.pool && (idle.privateState == nil || idle.privateState == c.state) &&
-		c.state.canReplace(&idle.state)
+	if c.state == nil || idle.partition.pool != c.pool || !c.state.canReplace(&idle.state) {
+		return false
+	}
+	return idle.privateState == c.state || idle.privateState == nil && c.state.acceptsSchemas(idle.compiledSchemas)
 }
 
 // hasAffinity reports whether the previous connection costs less than a later released one. A session with a private connection

@@ -22,6 +22,8 @@ type sessionState struct {
 	statementHash uint64
 	// hasMinPosition is set if settings name slipstream.min_lsn.
 	hasMinPosition bool
+	// changesSchemas is set once a session has got routerlink.CodeOtherSchemas: its settings do not show the schemas of its queries.
+	changesSchemas bool
 	// hash is equal for equal states. It only selects a connection, whose state is then compared.
 	hash uint64
 }
@@ -65,6 +67,11 @@ func (s *sessionState) canReplace(other *sessionState) bool {
 	return getSettingValue(own, stringSyntax) == getSettingValue(present, stringSyntax) && !slices.ContainsFunc(present, func(setting routerlink.Setting) bool {
 		return setting.IsPlaceholder && findSetting(own, setting.Name) == nil
 	})
+}
+
+// acceptsSchemas takes routerlink.Report.CompiledSchemas of another session's connection.
+func (s *sessionState) acceptsSchemas(compiledSchemas string) bool {
+	return compiledSchemas == "" || !s.changesSchemas && compiledSchemas == s.settings.Value().FormatSchemas()
 }
 
 func findSetting(settings []routerlink.Setting, name string) *routerlink.Setting {

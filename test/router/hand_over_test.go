@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,7 @@ const handOverFixture = `
 	SET check_function_bodies = off;
 	CREATE FUNCTION get_total() RETURNS int STABLE LANGUAGE plpgsql AS
 		'DECLARE found_row invoice%ROWTYPE; BEGIN SELECT * INTO found_row FROM invoice; RETURN found_row.total; END';
+	CREATE FUNCTION get_south_total() RETURNS int STABLE SET search_path = south, public RETURN get_total();
 	CREATE FUNCTION sum_totals() RETURNS int STABLE LANGUAGE plpgsql AS
 		'DECLARE first_item item%ROWTYPE; result int; BEGIN SELECT sum(total) INTO result FROM invoice; RETURN result; END';
 	CREATE FUNCTION round_price() RETURNS text STABLE LANGUAGE plpgsql AS 'DECLARE rounded price.amount%TYPE := 1.5; BEGIN RETURN rounded; END';
@@ -121,6 +123,28 @@ func testPlanFindsHidingTable(t *testing.T, f *fleet) {
 
 func testFunctionsAreCompiledForOwnSession(t *testing.T, f *fleet) {
 	first, second := f.connect(t), f.connect(t)
+	first.queryValue("SET search_path = north, public")
+	second.queryValue("SET search_path = north, public")
+	second.expect("SELECT get_total()", "100 I")
+	backend := first.queryValue("SELECT get_total(), pg_backend_pid()")
+	second.expect("SELECT get_total(), pg_backend_pid()", "100 "+backend+" I")
+	for _, sql := range []string{"SELECT get_south_total()", "SET LOCAL search_path = south, public; SELECT get_total()",
+		"SET search_path = south, public; SELECT get_total()", "SELECT set_config('search' || '_path', 'south, public', true), get_total()"} {
+		first.expect("SELECT get_total()", "100 I")
+		moving := f.connect(t)
+		moving.queryValue("SET search_path = north, public")
+		first.expect("SELECT get_total()", "100 I")
+		if actual := moving.query(sql); !slices.Contains(strings.Fields(actual), "500") {
+			t.Errorf("%s: got %s", sql, actual)
+		}
+	}
+	second.queryValue("SET search_path = south, public")
+	for range 2 {
+		first.expect("SELECT get_total()", "100 I")
+		second.expect("SELECT get_total()", "500 I")
+	}
+	first.queryValue("RESET search_path")
+	second.queryValue("RESET search_path")
 	for range 2 {
 		first.expect("BEGIN; SET LOCAL search_path = north, public; SELECT get_total(); COMMIT", "100 I")
 		second.expect("BEGIN; SET LOCAL search_path = south, public; SELECT get_total(); COMMIT", "500 I")

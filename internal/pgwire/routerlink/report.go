@@ -41,6 +41,8 @@ type Report struct {
 	NeedsPrimary bool
 	// IsPrivate is set if the connection must not pass to another session.
 	IsPrivate bool
+	// CompiledSchemas, unless it is empty, is the result of Settings.FormatSchemas that another session needs to get the connection.
+	CompiledSchemas string
 	// HasReadCatalog is set if a query may have returned the replica's own OIDs, and HasReadTypes if those of types.
 	HasReadCatalog, HasReadTypes bool
 	// HasReadRowLocation is set if a query may have used ctid, whose values are valid only on this store.
@@ -69,10 +71,20 @@ type Definition struct {
 	Settings Settings
 }
 
+// hasCompiledSchemas is a bit in the byte of a report's Failure.
+const hasCompiledSchemas = 0x80
+
 // AppendMessage appends TypeReport.
 func (r *Report) AppendMessage(output []byte) []byte {
-	message := append(beginMessage(output, TypeReport), byte(r.Failure),
+	kind := byte(r.Failure)
+	if r.CompiledSchemas != "" {
+		kind |= hasCompiledSchemas
+	}
+	message := append(beginMessage(output, TypeReport), kind,
 		encodeFlags(r.IsFlush, r.IsPinned, r.IsPrivate, r.HasReadCatalog, r.HasReadTypes, r.HasSettings, r.NeedsPrimary, r.HasReadRowLocation))
+	if r.CompiledSchemas != "" {
+		message = appendStrings(message, r.CompiledSchemas)
+	}
 	if r.HasSettings {
 		message = binary.BigEndian.AppendUint64(appendStrings(message, string(r.Settings)), uint64(r.MaxStaleness))
 	}
@@ -84,9 +96,13 @@ func (r *Report) AppendMessage(output []byte) []byte {
 
 // ReadReport reads the body of TypeReport.
 func ReadReport(fields *pgwire.FieldReader) Report {
-	r := Report{Failure: Failure(fields.ReadUint8())}
+	kind := fields.ReadUint8()
+	r := Report{Failure: Failure(kind &^ hasCompiledSchemas)}
 	decodeFlags(fields.ReadUint8(), &r.IsFlush, &r.IsPinned, &r.IsPrivate, &r.HasReadCatalog, &r.HasReadTypes, &r.HasSettings, &r.NeedsPrimary,
 		&r.HasReadRowLocation)
+	if kind&hasCompiledSchemas != 0 {
+		r.CompiledSchemas = readString(fields)
+	}
 	if r.HasSettings {
 		r.Settings, r.MaxStaleness = Settings(readString(fields)), time.Duration(readUint64(fields))
 	}
@@ -134,6 +150,13 @@ func (s Settings) Decode() (settings []Setting) {
 		settings = append(settings, Setting{Name: readString(&fields), Value: readString(&fields), IsPlaceholder: fields.ReadUint8() != 0})
 	}
 	return settings
+}
+
+// FormatSchemas returns a text that is never empty, and is equal for two sessions of a pool if they resolve names in the same schemas.
+func (s Settings) FormatSchemas() string {
+	return "schemas" + string(EncodeSettings(slices.DeleteFunc(s.Decode(), func(setting Setting) bool {
+		return setting.Name != "search_path" && setting.Name != "role" && setting.Name != "session_authorization"
+	})))
 }
 
 // SelectAnalysisSettings returns the settings for which AffectsAnalysis is true.

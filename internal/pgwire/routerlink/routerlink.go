@@ -60,6 +60,9 @@ const CodeOtherHostRule = "28R01"
 // CodePrefersPrimary is the SQLSTATE of a statement that the gateway refuses only because of Attach.PrefersPrimary.
 const CodePrefersPrimary = "55R01"
 
+// CodeOtherSchemas is the SQLSTATE that ends a connection before a query that may not use the functions behind Report.CompiledSchemas.
+const CodeOtherSchemas = "08R01"
+
 // Purpose is what a router wants from a connection.
 type Purpose string
 
@@ -83,6 +86,8 @@ type Hello struct {
 	Nonce []byte `json:"nonce,omitempty"`
 	// HasPrimary asks for Grant.Credentials, in a session for Report.NeedsPrimary, and in a monitor for Status.Shortcuts.
 	HasPrimary bool `json:"has_primary,omitempty"`
+	// ReadsCompiledSchemas asks for Report.CompiledSchemas and CodeOtherSchemas. Without it, such a connection is private.
+	ReadsCompiledSchemas bool `json:"reads_compiled_schemas,omitempty"`
 	// Defaults and DefaultsHash are those of the client's Grant, for PurposeSession.
 	Defaults     *LoginDefaults `json:"defaults,omitempty"`
 	DefaultsHash string         `json:"defaults_hash,omitempty"`

@@ -9,7 +9,7 @@ and `function-keeps-types-of-other-clients-search-path`. The known issues admitt
 Neither covered a client that takes over plans and assigns a parameter afterwards. No discard compiles a PL/pgSQL function again.
 
 **Fix.** Only the gateway decides, and it lists the harmless parameters. It discards the plans at a hand-over if any other one was assigned or a definition has changed,
-and before the next query if a session assigns one while it has another session's plans. A function with a variable whose type's name exists in several schemas makes the connection private.
+and before the next query if a session assigns one while it has another session's plans. A function with a variable whose type's name exists in several schemas binds the connection to sessions with that `search_path` and role.
 A connection that has compiled a user's type is closed at its first hand-over after DDL, because `%TYPE` keeps the old column's type.
 See the [decision](../../decisions/router/session-state.md).
 
