@@ -11,12 +11,12 @@ import (
 
 var (
 	exampleSettings = []Setting{{Name: "app.a", Value: "\xff", IsPlaceholder: true}, {Name: "role"}}
-	exampleReport   = Report{Failure: FailureMissing, IsPinned: true, NeedsPrimary: true, HasReadTypes: true, HasSettings: true,
+	exampleReport   = Report{Failure: FailureMissing, IsPinned: true, NeedsPrimary: true, HasReadTypes: true, HasSettings: true, CompiledSchemas: "schemas",
 		Settings:     EncodeSettings(exampleSettings),
 		MaxStaleness: UnstatedStaleness, Statements: []StatementChange{{"a", Definition{"P", 1 << 63, EncodeSettings([]Setting{{Name: "role", Value: "none"}})}}, {Name: "b"}}}
 	exampleAttach = Attach{Seen: Point{change.History{SystemID: 1<<63 + 1, DatabaseOID: 1 << 31, Timeline: 3}, 1<<40 + 1<<31, 7, 8, 0}, SeenAge: 5,
 		Write: Point{Position: 9, ResetTime: 6}, WriteAge: 2, WaitTimeout: 3, MinLSNAge: 4, Client: netip.MustParseAddrPort("10.1.2.3:65000"),
-		IsFailed: true, Interruption: &pgwire.Error{Code: "40001", Message: "message"}}
+		IsFailed: true, IsSameSession: true, Interruption: &pgwire.Error{Code: "40001", Message: "message"}}
 )
 
 func getBody(message []byte) *pgwire.FieldReader {
