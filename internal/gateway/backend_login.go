@@ -102,7 +102,7 @@ func (s *session) finishLogin() bool {
 
 // fireLoginTriggers accepts any published snapshot, because a client must be able to log in to a stale replica.
 func (s *session) fireLoginTriggers() bool {
-	const sql = "SELECT slipstream.fire_login_triggers() WHERE slipstream.current_setting('event_triggers', false)::boolean"
+	const sql = "SELECT slipstream.fire_login_triggers() WHERE slipstream.read_own_setting('event_triggers')::boolean"
 	query := &statement.Statement{Words: statement.AppendWords(nil, sql)}
 	s.beginRead(snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.requirement.WaitTimeout}, query)
 	if !s.hasError && s.prepareQuery(query) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"slipstream/internal/hba"
@@ -32,13 +33,32 @@ type clientInfo struct {
 	UsesTLS       bool       `json:"ssl"`
 	TLSVersion    string     `json:"sslversion,omitempty"`
 	TLSCipher     string     `json:"sslcipher,omitempty"`
+	TLSBits       int        `json:"sslbits,omitempty"`
 	RuleMethod    hba.Method `json:"auth_method"`
+}
+
+// opensslNameReplacer covers the suites of TLS 1.2 that crypto/tls offers by default.
+var opensslNameReplacer = strings.NewReplacer("TLS_", "", "_WITH_", "-", "AES_", "AES", "_CBC", "", "POLY1305_SHA256", "POLY1305", "_", "-")
+
+// describeCipher returns OpenSSL's name and the key size of the cipher suite ianaName. The names differ only before TLS 1.3.
+func describeCipher(ianaName string) (name string, bitCount int) {
+	name, bitCount = ianaName, 256
+	if strings.Contains(ianaName, "_WITH_") {
+		name = opensslNameReplacer.Replace(ianaName)
+	}
+	if strings.Contains(ianaName, "AES_128") {
+		bitCount = 128
+	}
+	return name, bitCount
 }
 
 func (s *session) encodeClientFile() []byte {
 	peer := s.login.peer
 	info := clientInfo{ClientAddress: peer.Address, ClientPort: peer.Port, UsesTLS: peer.UsesTLS(), TLSVersion: peer.TLSVersion,
-		TLSCipher: peer.TLSCipher, RuleMethod: s.login.ruleMethod}
+		RuleMethod: s.login.ruleMethod}
+	if info.UsesTLS {
+		info.TLSCipher, info.TLSBits = describeCipher(peer.TLSCipher)
+	}
 	if address, ok := s.socket.LocalAddr().(*net.TCPAddr); ok {
 		info.ServerAddress, info.ServerPort = address.IP, address.Port
 	}

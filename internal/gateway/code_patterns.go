@@ -17,6 +17,7 @@ var codePatterns = []struct {
 }{
 	{catchesErrors, "exception", regexp.MustCompile(`\bexception\s*(when\b|--|/\*)`)},
 	{computesSQL | changesSettings, `u&"`, escapedNamePattern},
+	{locksTable | changesSettings, "lock", regexp.MustCompile(`\block\b`)},
 	{namesIsolationLevel, "reset", regexp.MustCompile(`\breset\s+transaction\b`)},
 	{lowersMessageLevel, "reset", regexp.MustCompile(`\breset\s+(all|client_min_messages)\b`)},
 	{lowersMessageLevel, "client_min_messages", regexp.MustCompile(`client_min_messages\W+(to\W+)?(debug|log|default)`)},

@@ -35,6 +35,8 @@ const (
 	hasExternalEffects
 	// computesSQL is set if it may run SQL whose words are unknown.
 	computesSQL
+	// locksTable is set if a function may run LOCK.
+	locksTable
 	namesIsolationLevel
 	// namesRequirement is set if it has the name of a freshness requirement's setting.
 	namesRequirement

@@ -9,10 +9,14 @@ var (
 	standbyFunctionsSQL string
 	//go:embed locales.sql
 	localesSQL string
+	//go:embed sslinfo.sql
+	sslinfoSQL string
 	//go:embed router.sql
 	routerSQL string
 )
 
 // InstallSQL returns the statements that prepare the store's database for the gateway's clients.
 // They are idempotent, need the superuser, and should follow the creation of slipstream.position().
-func InstallSQL() string { return standbyFunctionsSQL + installSQL + routerSQL + localesSQL }
+func InstallSQL() string {
+	return standbyFunctionsSQL + installSQL + routerSQL + localesSQL + sslinfoSQL
+}

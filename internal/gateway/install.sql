@@ -2,7 +2,7 @@
 -- the built-in functions. The replica's own superuser sessions still see an ordinary server.
 CREATE OR REPLACE FUNCTION pg_catalog.pg_is_in_recovery() RETURNS boolean
 LANGUAGE sql VOLATILE PARALLEL SAFE
-AS $$SELECT slipstream.current_setting('is_superuser', false) OPERATOR(pg_catalog.<>) 'on'$$;
+AS $$SELECT slipstream.read_own_setting('is_superuser') OPERATOR(pg_catalog.<>) 'on'$$;
 
 DO $install$
 DECLARE
@@ -39,9 +39,11 @@ BEGIN
 END $$;
 
 -- The session's prepared statements, with the text of those that PREPARE has created. The primary may revoke pg_prepared_statement.
-CREATE OR REPLACE FUNCTION slipstream.list_prepared_statements() RETURNS TABLE (statement_name text, is_from_sql boolean, statement_text text)
+DROP FUNCTION IF EXISTS slipstream.list_prepared_statements();
+CREATE OR REPLACE FUNCTION slipstream.list_prepared_statements(trace_key text) RETURNS TABLE (statement_name text, is_from_sql boolean, statement_text text)
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM slipstream.require_gateway(trace_key);
     RETURN QUERY SELECT name, from_sql, CASE WHEN from_sql THEN statement END FROM pg_prepared_statement();
 END $$;
 
@@ -79,6 +81,17 @@ BEGIN
     confirm_min_lsn := slipstream.current_setting('slipstream_session.confirm_min_lsn', false);
     IF slipstream.current_setting('debug_print_rewritten', false) = 'on' THEN -- after RESET ALL
         PERFORM slipstream.end_trace(trace_key);
+    END IF;
+END $$;
+
+-- Fails if the session holds a table lock that a standby does not grant. See table_locks.go.
+CREATE OR REPLACE FUNCTION slipstream.check_table_locks() RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    lock_mode text := (SELECT min(mode) FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'
+        AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'));
+BEGIN
+    IF lock_mode IS NOT NULL THEN
+        RAISE read_only_sql_transaction USING MESSAGE = format('cannot acquire a table lock in the mode %s on a replica', lock_mode);
     END IF;
 END $$;
 
@@ -126,17 +139,30 @@ BEGIN
         nullif(slipstream.current_setting('slipstream_gateway.default_max_staleness', true), ''), '2s');
 END $$;
 
--- The planner reduces a call with a constant name to the built-in function or to a constant. It always inlines the outer bodies, which use each argument once.
-CREATE OR REPLACE FUNCTION slipstream.read_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
+-- The parameters whose values on a replica are not the store's.
+CREATE OR REPLACE FUNCTION slipstream.is_replica_setting(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE COST 1
+RETURN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(in_hot_standby|slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn))$';
+CREATE OR REPLACE FUNCTION slipstream.read_replica_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^in_hot_standby$' THEN 'on'
     WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.]max_staleness$' THEN slipstream.get_max_staleness()
-    WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](min_lsn|wait_timeout|confirm_min_lsn)$'
-        THEN slipstream.current_setting('slipstream_session.' OPERATOR(pg_catalog.||) pg_catalog.substr($1, 12), $2)
-    ELSE slipstream.current_setting($1, $2) END;
+    ELSE slipstream.read_own_setting('slipstream_session.' OPERATOR(pg_catalog.||) pg_catalog.substr($1, 12)) END;
+
+-- The planner reduces a call with a constant name to one branch. It always inlines the outer bodies, which use each argument once.
+-- It does not inline a recursive call, so the inner current_setting is the built-in one, with the primary's privileges.
+CREATE OR REPLACE FUNCTION slipstream.read_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN slipstream.is_replica_setting($1) THEN slipstream.read_replica_setting($1) ELSE pg_catalog.current_setting($1, $2) END;
+CREATE OR REPLACE FUNCTION slipstream.read_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN slipstream.is_replica_setting($1) THEN slipstream.read_replica_setting($1) ELSE pg_catalog.current_setting($1) END;
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN slipstream.read_setting($1, $2);
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN slipstream.read_setting($1, false);
+RETURN slipstream.read_setting($1);
+
+-- The gateway's current_setting, which a client cannot use. An aggregate runs its functions as the caller, but needs only its owner's privilege on them.
+CREATE OR REPLACE FUNCTION slipstream.check_setting_reader(state text, trace_key text, setting_name text) RETURNS text LANGUAGE plpgsql STABLE
+AS $$ BEGIN PERFORM slipstream.require_gateway(trace_key); RETURN setting_name; END $$;
+CREATE OR REPLACE AGGREGATE slipstream.read_gateway_setting(boolean ORDER BY text, text)
+    (SFUNC = slipstream.check_setting_reader, STYPE = text, FINALFUNC = slipstream.current_setting);
 DROP FUNCTION IF EXISTS slipstream.get_message_level();
 
 -- Tells the gateway of an assignment that a later one or a caught error can erase, and returns the store's name of the parameter.
@@ -159,7 +185,7 @@ DECLARE
     assigned_value text := pg_catalog.set_config(stored_name, setting_value, is_local);
 BEGIN
     IF setting_value IS NULL THEN -- The value that a reset restores is a requirement too.
-        stored_name := slipstream.announce_assignment(setting_name, slipstream.read_setting(setting_name, false));
+        stored_name := slipstream.announce_assignment(setting_name, slipstream.read_replica_setting(setting_name));
     END IF;
     RETURN assigned_value;
 END $$;
@@ -170,7 +196,7 @@ CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURN
 RETURN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^slipstream[.](max_staleness|min_lsn|wait_timeout|confirm_min_lsn)$'
         THEN slipstream.assign_own_setting($1, $2, $3)
     WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream(_store|_gateway)?[.]|(?!role$|search_path$)[^.]*$)'
-            OR slipstream.current_setting('slipstream_gateway.is_routed', true) IS NOT NULL
+            OR slipstream.read_own_setting('slipstream_gateway.is_routed') IS NOT NULL
         THEN slipstream.announce_assignment($1, $2) IS NOT NULL ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);
 DROP FUNCTION IF EXISTS slipstream.report_assignment(text, text);
@@ -185,7 +211,7 @@ BEGIN
 END $$;
 CREATE OR REPLACE FUNCTION slipstream.get_store_age(xid) RETURNS int LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'xid_age';
 CREATE OR REPLACE FUNCTION pg_catalog.age(xid) RETURNS int LANGUAGE sql STABLE PARALLEL RESTRICTED COST 1
-RETURN CASE WHEN 'on' IN (slipstream.current_setting('is_superuser', false), slipstream.current_setting('slipstream_gateway.reads_store_xids', true))
+RETURN CASE WHEN 'on' IN (slipstream.read_own_setting('is_superuser'), slipstream.read_own_setting('slipstream_gateway.reads_store_xids'))
     THEN slipstream.get_store_age($1) ELSE slipstream.refuse_age() END;
 
 -- Everything whose use makes the store raise an error that the primary would not, and that has no placeholder to report it. See caught_errors.go.

@@ -16,11 +16,9 @@ func TestFailedLoginHidesWhetherItsRoleExists(t *testing.T) {
 		login()
 		return r.urgentRequestCount.Load() > count
 	}
+	r.connect() // An earlier login of the role from this address must not show.
 	for _, keywords := range []string{"user=unknown", "password=wrong", "password=wrong"} {
 		pgtest.WaitUntil(t, "the login with "+keywords+" waits", func() bool { return checkWait(func() { r.expectLoginError("28P01", keywords) }) })
-	}
-	if r.connect(); checkWait(func() { r.connect() }) {
-		t.Error("the second login of a client has waited")
 	}
 	r.becomeStale()
 	count := r.urgentRequestCount.Load()

@@ -177,8 +177,7 @@ func (s *session) exportSettings(report *routerlink.Report) {
 // queueSettingsQuery reads the assigned settings, including placeholders. Their names need no quoting, because of IsPlainSettingName.
 func (s *session) queueSettingsQuery(placeholders map[string]bool, consume func(routerlink.Setting)) {
 	names := slices.AppendSeq([]string{"role", "session_authorization"}, maps.Keys(placeholders))
-	s.backend.queueRowQuery("SELECT * FROM slipstream.list_session_settings('{"+strings.Join(names, ",")+"}', ARRAY[slipstream.current_setting('"+
-		strings.Join(names, "', true), slipstream.current_setting('")+"', true)])", func(columns []string) {
+	s.queueKeyedRowQuery("SELECT * FROM slipstream.list_session_settings('{"+strings.Join(names, ",")+"}', "+formatSettingReads(names)+")", func(columns []string) {
 		value, _ := hex.DecodeString(columns[1])
 		setting := routerlink.Setting{Name: columns[0], Value: string(value),
 			IsPlaceholder: columns[2] == "t" && strings.Contains(columns[0], ".")}

@@ -116,8 +116,6 @@ type Config struct {
 
 // Server is a listening gateway.
 type Server struct {
-	provenLogins provenLogins
-
 	config   Config
 	listener net.Listener
 	// certificate is nil without TLS, and hostRules without Config.HBAFile.

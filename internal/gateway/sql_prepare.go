@@ -8,7 +8,7 @@ import (
 	"slipstream/internal/pgwire"
 )
 
-const listStatementsSQL = "SELECT * FROM slipstream.list_prepared_statements()"
+const listStatementsSQL = "SELECT * FROM slipstream.list_prepared_statements($1)"
 
 // makeSQLStatement returns the record of a statement that PREPARE created.
 func makeSQLStatement(words []statement.TokenHash, commands statement.CodeCommands, hidesNames bool) *preparedStatement {
@@ -46,7 +46,7 @@ func (s *session) refreshStatements() bool {
 		return false
 	}
 	existing := map[string]*preparedStatement{}
-	s.backend.queueRowQuery(listStatementsSQL, func(values []string) {
+	s.queueKeyedRowQuery(listStatementsSQL, func(values []string) {
 		name, isFromSQL, text := values[0], values[1] == "t", values[2]
 		if isFromSQL {
 			existing[name] = makeSQLStatement(statement.AppendNameTokens(s.dialect.ListWords(text), text), s.dialect.FindPreparedCommands(text), escapedNamePattern.MatchString(text))

@@ -3,12 +3,22 @@
 -- The server calls a built-in function by its OID without reading pg_proc, so a new body would have no effect. The original
 -- is renamed, and a new function takes its name and its callers. The replica's own superuser sessions still get the original.
 
--- The built-in function, which install.sql replaces and the primary may revoke.
+-- The primary may revoke any built-in function, so no client may call these copies.
 CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
 LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
-
--- The built-in function, which the primary may revoke.
 CREATE OR REPLACE FUNCTION slipstream.get_backend_pid() RETURNS int LANGUAGE internal STABLE PARALLEL RESTRICTED AS 'pg_backend_pid';
+REVOKE EXECUTE ON FUNCTION slipstream.current_setting, slipstream.get_backend_pid FROM PUBLIC;
+
+-- Reads the parameters on which the replica's own functions depend, and returns NULL for any other.
+CREATE OR REPLACE FUNCTION slipstream.read_own_setting(setting_name text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER AS $$
+BEGIN
+    RETURN CASE WHEN setting_name COLLATE pg_catalog."C" OPERATOR(pg_catalog.~) '^(is_superuser$|event_triggers$|slipstream_(gateway|session)[.])'
+        THEN slipstream.current_setting(setting_name, true) END;
+END $$;
+
+-- Makes the gateway refuse the calling query unless trace_key is the session's secret (plantrace/collector.go).
+CREATE OR REPLACE FUNCTION slipstream.require_gateway(trace_key text) RETURNS void LANGUAGE plpgsql STABLE SET client_min_messages = error
+AS $$ BEGIN RAISE LOG 'slipstream report: call %', trace_key USING ERRCODE = 'SS0A1'; END $$;
 
 -- The counters in a snapshot's identifier can be equal on two stores, and a router offers it to each. The suffix tells them apart.
 CREATE OR REPLACE FUNCTION slipstream.get_start_time() RETURNS timestamptz LANGUAGE internal STABLE PARALLEL SAFE AS 'pg_postmaster_start_time';
@@ -19,7 +29,7 @@ AS $$SELECT '-' || (extract(epoch FROM slipstream.get_start_time()) * 1000000)::
 CREATE OR REPLACE FUNCTION slipstream.get_replica_state(field_name text) RETURNS text
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    replica_state jsonb := nullif(slipstream.current_setting('slipstream_gateway.replica_state', true), '');
+    replica_state jsonb := nullif(slipstream.read_own_setting('slipstream_gateway.replica_state'), '');
 BEGIN
     IF replica_state IS NULL THEN
         PERFORM slipstream.raise_refusal('feature_not_supported', 'a replica cannot report its replication state to a function call whose name is computed', false);
@@ -46,13 +56,10 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION slipstream.read_client_file FROM PUBLIC;
 
--- Returns process_id, or NULL if it is another session whose details pg_stat_activity hides from the current role.
+-- Returns process_id, or NULL if it is a session whose details pg_stat_activity hides from the current role.
 CREATE OR REPLACE FUNCTION slipstream.check_client_access(state int, process_id int) RETURNS int
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF process_id = slipstream.get_backend_pid() THEN
-        RETURN process_id;
-    END IF;
     RETURN (SELECT pid FROM slipstream_builtin_pg_stat_get_activity(process_id) WHERE pid = process_id AND client_port IS NOT NULL);
 END $$;
 
@@ -68,12 +75,12 @@ END $$;
 -- discard that plan before it gives the connection to a router's client with another value (router_client.go).
 DROP FUNCTION IF EXISTS slipstream.get_own_client_info();
 CREATE OR REPLACE FUNCTION slipstream.get_own_client_field(field_name text) RETURNS text
-LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
     IF field_name IN ('client_addr', 'client_port') THEN
         RAISE LOG 'slipstream report: client %', field_name = 'client_port' USING ERRCODE = 'SS0A1';
     END IF;
-    RETURN slipstream.get_client_info(slipstream.get_backend_pid()) ->> field_name;
+    RETURN slipstream.read_client_file(slipstream.get_backend_pid()) ->> field_name;
 END $$;
 
 -- That of the caller's own session, and IMMUTABLE for the same reason.
@@ -157,11 +164,13 @@ BEGIN
             ('inet_client_port', $$SELECT slipstream.get_own_client_field('client_port')::int$$),
             ('inet_server_addr', $$SELECT slipstream.get_own_client_field('server_addr')::inet$$),
             ('inet_server_port', $$SELECT slipstream.get_own_client_field('server_port')::int$$),
+            ('pg_stat_get_backend_client_addr', 'SELECT client_addr FROM pg_stat_get_backend_pid($1) id, pg_stat_get_activity(id) WHERE pid = id'),
+            ('pg_stat_get_backend_client_port', 'SELECT client_port FROM pg_stat_get_backend_pid($1) id, pg_stat_get_activity(id) WHERE pid = id'),
             -- The port is -1 for a Unix socket, and NULL for a session that the caller may not see.
             ('pg_stat_get_activity', (
                 SELECT format('SELECT %s FROM slipstream_builtin_pg_stat_get_activity($1) a,
                         LATERAL (SELECT CASE a.client_port WHEN -1 THEN slipstream.get_client_info(a.pid) END OFFSET 0) client(info)',
-                    string_agg(format(CASE WHEN name IN ('client_addr', 'client_port', 'ssl', 'sslversion', 'sslcipher')
+                    string_agg(format(CASE WHEN name IN ('client_addr', 'client_port', 'ssl', 'sslversion', 'sslcipher', 'sslbits')
                         THEN 'coalesce((info ->> %1$L)::%2$s, a.%1$I)' ELSE 'a.%I' END, name, type_oid::regtype), ', ' ORDER BY number))
                 FROM pg_proc, unnest(proargnames, proallargtypes) WITH ORDINALITY argument(name, type_oid, number)
                 WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
@@ -214,7 +223,7 @@ BEGIN
                 CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
                 CASE WHEN original.proisstrict THEN 'STRICT' END,
                 CASE WHEN replaced.name <> 'pg_get_serial_sequence' THEN 'SET search_path = pg_catalog, pg_temp' END, -- That one resolves a name.
-                format($$BEGIN IF slipstream.current_setting('is_superuser', false) = 'on' THEN %s; ELSE %s; END IF; END$$,
+                format($$BEGIN IF slipstream.read_own_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
                         (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),
                     -- A standby raises the errors about recovery too, so a function may catch them.

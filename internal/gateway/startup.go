@@ -54,9 +54,6 @@ func (s *session) authenticate(ctx context.Context) bool {
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
 		s.abort(pgwire.NewError(pgerrcode.InvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
-	if s.fatalError == nil {
-		s.server.provenLogins.add(s.getProvenLogin(name))
-	}
 	return s.fatalError == nil && !s.finishRouterAuthentication()
 }
 

@@ -180,6 +180,7 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 		s.materializeCursor(query)
 	}
 	s.finishTrace()
+	s.queueTableLockCheck()
 	if !query.HasEffects && !effects.isPossible && current.latestEffects&changesSettings == 0 {
 		return
 	}

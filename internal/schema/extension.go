@@ -178,7 +178,8 @@ func (r *reconciler) finishExtensions(ctx context.Context) error {
 	}
 	if err := r.exec(ctx, `UPDATE pg_event_trigger t SET evtenabled = 'D'
 		WHERE evtname <> 'slipstream_locales' AND EXISTS (SELECT FROM pg_depend WHERE classid = t.tableoid AND objid = t.oid AND deptype = 'e');
-		SELECT slipstream.rebind_function_bodies()`); err != nil {
+		SELECT slipstream.rebind_function_bodies();
+		DO 'BEGIN IF to_regproc(''slipstream.replace_tls_functions'') IS NOT NULL THEN PERFORM slipstream.replace_tls_functions(); END IF; END'`); err != nil {
 		return err
 	}
 	if err := r.resetScriptRelations(ctx); err != nil || !slices.ContainsFunc(extensions, func(o *object) bool { return o.previous == nil && o.Name == "postgis" }) {

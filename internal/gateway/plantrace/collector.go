@@ -70,7 +70,7 @@ func (f *Findings) addAssignedNames(context []byte) {
 
 // Collector turns the records of one backend into Findings.
 type Collector struct {
-	// TraceKey ends each report that starts or ends a trace, unless a client has caused it.
+	// TraceKey ends each report that starts or ends a trace or announces a call of the gateway, unless a client has caused it.
 	TraceKey string
 	// IsStricter reports whether an earlier value of the setting name takes precedence over a later one.
 	IsStricter func(name, earlier, later string) bool
@@ -129,7 +129,7 @@ func (c *Collector) consumeReport(code, report string) {
 	}
 	report, hasKey := strings.CutSuffix(report, " "+c.TraceKey)
 	kind, report, _ := strings.Cut(report, " ")
-	if (kind == "mark" || kind == "trace") && !hasKey {
+	if (kind == "mark" || kind == "trace" || kind == "call") && !hasKey {
 		c.getFindings().Failure = errClientCall
 		return
 	}

@@ -9,14 +9,14 @@ BEGIN
 END $$;
 
 -- role_oid is the store's, or 0 for a role that does not exist. The memberships are the primary's: the store has others.
+-- PostgreSQL applies its host rules before it has chosen a database, so pg_database_owner has no member.
 CREATE OR REPLACE FUNCTION slipstream.get_login_policy(role_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
         WITH RECURSIVE login_role AS (SELECT oid, definition FROM slipstream.object WHERE class = 'role' AND store_oid = role_oid),
         membership(oid) AS (SELECT oid FROM login_role UNION SELECT granted.oid FROM membership m, LATERAL (
             SELECT (jsonb_array_elements(definition -> 'memberships') ->> 'role')::oid FROM slipstream.object o WHERE class = 'role' AND o.oid = m.oid
-            UNION ALL SELECT roleid FROM pg_auth_members WHERE member = m.oid AND member < 16384 AND roleid < 16384
-            UNION ALL SELECT 'pg_database_owner'::regrole::oid FROM slipstream.object WHERE class = 'database' AND (definition ->> 'owner')::oid = m.oid) granted(oid))
+            UNION ALL SELECT roleid FROM pg_auth_members WHERE member = m.oid AND member < 16384 AND roleid < 16384) granted(oid))
         SELECT jsonb_build_object('hostRules', CASE WHEN role_oid IS DISTINCT FROM to_regrole('slipstream_reader') THEN d.definition -> 'hostRules' END,
             'connectionLimit', nullif(d.definition -> 'connectionLimit', '-1'), 'isSuperuser', (SELECT definition -> 'superuser' FROM login_role),
             'refusesConnections', d.definition -> 'refusesConnections', 'mockSaltKey', d.definition -> 'mockSaltKey',

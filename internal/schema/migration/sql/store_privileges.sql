@@ -119,6 +119,8 @@ DECLARE
 BEGIN
     IF p.oid < 16384 AND symbol IS NOT NULL THEN
         SELECT oid, symbol, NULL, p.proname <> 'set_config' INTO p.prolang, p.prosrc, p.prosqlbody, p.proisstrict FROM pg_language WHERE lanname = 'internal';
+    ELSIF p.probin IS NOT NULL THEN -- See gateway/sslinfo.sql.
+        SELECT oid, NULL INTO p.prolang, p.prosqlbody FROM pg_language WHERE lanname = 'c';
     END IF;
     RETURN p;
 END $$;
