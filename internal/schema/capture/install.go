@@ -60,7 +60,7 @@ func expandSQL(names []string, replacements ...string) string {
 
 // primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
 var primaryScripts = []string{
-	"primary_prepare", "primary_common", "primary_command", "primary_lock", "primary_snapshot", "primary_commit",
+	"primary_prepare", "primary_common", "primary_query", "primary_grant_lock", "primary_command", "primary_lock", "primary_snapshot", "primary_commit",
 	"constants", "xml_constants", "tsquery_constants", "deparse", "bindings",
 	"expression_trees", "libraries", "extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
 	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",

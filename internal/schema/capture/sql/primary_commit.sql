@@ -21,7 +21,7 @@ END $$;
 
 -- Whether a scheduled call may be running for PREPARE TRANSACTION, which keeps the call's locks for any time.
 CREATE OR REPLACE FUNCTION slipstream.is_being_prepared() RETURNS boolean LANGUAGE sql AS $$
-    SELECT coalesce(current_query() ~* '\mPREPARE(\s|/\*.*\*/|--[^\n]*\n)+TRANSACTION\M', false)
+    SELECT slipstream.matches_query('prepare', '\mPREPARE(\s|/\*.*\*/|--[^\n]*\n)+TRANSACTION\M')
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.run_commit_call() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$

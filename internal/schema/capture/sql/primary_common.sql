@@ -127,7 +127,7 @@ $$;
 
 -- Puts a payload into the WAL. The snapshot is one taken before the entries were read.
 CREATE OR REPLACE FUNCTION slipstream.emit_payload(snapshot pg_snapshot, entries jsonb[], failure text DEFAULT NULL) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on AS $$
 DECLARE
     inserted tid;
 BEGIN
@@ -138,7 +138,7 @@ BEGIN
             slipstream.escape_invalid_bytes(jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
             'snapshot', snapshot::text, 'entries', entries, 'failure', failure)::text))
         RETURNING ctid INTO inserted;
-        -- A scan by ctid takes no predicate lock that could fail a serializable transaction.
+        -- A scan by ctid takes no predicate lock that could fail a serializable transaction. The settings force it on a small table.
         DELETE FROM slipstream.schema_change WHERE ctid = inserted;
     END IF;
 END $$;

@@ -3,7 +3,7 @@
 -- The first transaction of DETACH PARTITION CONCURRENTLY hides the partition from its parent.
 CREATE OR REPLACE FUNCTION slipstream.prepare_detach() RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 BEGIN
-    IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off'
+    IF slipstream.matches_query('detach', 'DETACH.*CONCURRENTLY') AND current_setting('transaction_read_only') = 'off'
             AND (current_setting('slipstream.is_own_command', true) = 'on' AND session_user = current_user) IS NOT TRUE THEN
         PERFORM slipstream.schedule_commit_call('slipstream.capture_pending_detaches()', 0);
     END IF;
@@ -23,7 +23,7 @@ $$;
 -- Declaring a holdable cursor writes nothing, and the commit runs its query.
 CREATE OR REPLACE FUNCTION slipstream.prepare_index_drop() RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 BEGIN
-    IF current_query() ~* 'CONCURRENTLY' THEN
+    IF slipstream.matches_query('concurrently', '') THEN
         PERFORM slipstream.close_index_drop_cursor(); -- A canceled command leaves it open.
         EXECUTE 'DECLARE slipstream_index_drop NO SCROLL CURSOR WITH HOLD FOR SELECT slipstream.capture_invalidated_indexes()';
     END IF;

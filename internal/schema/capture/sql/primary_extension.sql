@@ -50,11 +50,15 @@ BEGIN
             GROUP BY xmin::text, cmin::text HAVING bool_or(deptype = 'e') AND bool_or(deptype = 'n'));
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.may_release_member() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT slipstream.matches_query('extension', '\mEXTENSION\s+\S+\s+DROP\s')
+$$;
+
 -- The functions that an ALTER EXTENSION DROP can have removed from its extension. PostgreSQL reports only the extension, so this looks for their names.
 CREATE OR REPLACE FUNCTION slipstream.describe_released_functions() RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     names name[] := ARRAY(SELECT unnest(ARRAY[parts[1], lower(parts[1] COLLATE "C")])
-        FROM regexp_matches(current_query(), '\mEXTENSION\s+\S+\s+DROP\s+(?:FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)\s+(?:[^\s(.]+\.)?"?(\w+)', 'gi') parts);
+        FROM regexp_matches(CASE WHEN slipstream.may_release_member() THEN current_query() END, '\mEXTENSION\s+\S+\s+DROP\s+(?:FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)\s+(?:[^\s(.]+\.)?"?(\w+)', 'gi') parts);
 BEGIN
     RETURN QUERY SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_objects('function', ARRAY(SELECT oid FROM pg_proc
         -- Deparsing would wait for the lock of a table that the body reads.
@@ -64,7 +68,7 @@ END $$;
 -- Likewise the casts and operators. Users have few of those, so this describes them all.
 CREATE OR REPLACE FUNCTION slipstream.describe_released_casts_and_operators() RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF current_query() ~* '\mDROP\s+(CAST|OPERATOR)\M' THEN
+    IF slipstream.matches_query('drop', '\mDROP\s+(CAST|OPERATOR)\M') THEN
         RETURN QUERY SELECT entry || '{"mode": "observe"}'
         FROM (SELECT tableoid, array_agg(oid) FROM (SELECT tableoid, oid FROM pg_cast UNION ALL SELECT tableoid, oid FROM pg_operator) o
             WHERE oid >= 16384 AND NOT slipstream.is_extension_member(tableoid, oid) GROUP BY tableoid) o(catalog, oids),

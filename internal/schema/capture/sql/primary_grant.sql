@@ -28,16 +28,22 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.prepare_grant() RETURNS void LANGUAGE plpgsql /* fixed settings */ SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
+    max_length constant integer := 20000;
+    call_stack constant text := slipstream.get_call_stack();
     statements text;
     words name[];
     schema_names name[];
 BEGIN
     PERFORM set_config('slipstream.before_grant', '', true);
     BEGIN
-        GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
-        statements := left(concat(statements, ' ', current_query()), 20000);
+        statements := left(concat_ws(' ', left(call_stack, max_length), array_to_string(slipstream.list_running_bodies(call_stack), ' '),
+            slipstream.get_query_prefix()), max_length);
         words := slipstream.list_words(statements);
         schema_names := CASE WHEN statements ~* 'ALL\s+(TABLES|SEQUENCES)' THEN words END;
+        IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
+            PERFORM slipstream.await_setup() WHERE statements ~* '\m(GRANT|REVOKE)\M[^;\n]*(SCHEMA\s+"?slipstream\M|\mslipstream"?\.)';
+            PERFORM slipstream.exclude_identity_changes(words, schema_names, length(statements) < max_length);
+        END IF;
         PERFORM set_config('slipstream.before_grant', slipstream.read_catalogs(format('slipstream.inspect_named_relations(%L, %L)', words, schema_names))::text, true);
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not prepare for GRANT or REVOKE: %', sqlerrm;

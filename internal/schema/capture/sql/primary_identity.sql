@@ -48,18 +48,10 @@ BEGIN
     END IF;
 END $$;
 
--- Whether the running statements can set the table's identity to FULL. PostgreSQL writes nothing if it has that already, and
--- does not show the clauses of a command to SQL. A false match leaves the table under FULL for good.
-CREATE OR REPLACE FUNCTION slipstream.is_full_identity_requested(table_name name, statements text) RETURNS boolean
-LANGUAGE sql IMMUTABLE AS $$
-    SELECT EXISTS (SELECT FROM regexp_split_to_table(statements, '\mALTER\s+TABLE\M', 'i') command
-        WHERE lower(replace(substring(command FROM '(?i)^(.*?)\mREPLICA\s+IDENTITY\s+FULL\M'), '""', '"'))
-            ~ format('(^|\W)%s(\W|$)', regexp_replace(lower(table_name), '\W', '\\\&', 'g')))
-$$;
-
--- What update_replica_identities has to do. statements is NULL unless a user's ALTER TABLE is running.
+-- What update_replica_identities has to do. requested_names are those of the tables that the running statements can give FULL. PostgreSQL
+-- writes nothing if a table has that already, and does not show the clauses of a command to SQL. A false match leaves it under FULL for good.
 -- An expected_identity of NULL removes only the marker.
-CREATE OR REPLACE FUNCTION slipstream.inspect_replica_identities(relations oid[], statements text) RETURNS jsonb
+CREATE OR REPLACE FUNCTION slipstream.inspect_identity_changes(relations oid[], requested_names name[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     tables constant oid[] := slipstream.filter_relations(relations, 'r');
@@ -69,7 +61,7 @@ DECLARE
 BEGIN
     IF marked <> '{}' THEN
         chosen_by_owner := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (marked) AND (relreplident IN ('n', 'i')
-            OR relreplident = 'f' AND slipstream.is_full_identity_requested(relname, statements)));
+            OR relreplident = 'f' AND relname = ANY (requested_names)));
     END IF;
     -- The check of eligibility takes a tenth of a command's time, and finds no fault in an ordinary primary key of built-in types.
     candidates := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (tables) AND relreplident = 'd' AND NOT EXISTS (
@@ -101,10 +93,12 @@ BEGIN
 END $$;
 
 -- Sets the identity and the marker, without a description. An identity of NULL removes only the marker.
-CREATE OR REPLACE FUNCTION slipstream.set_replica_identity(table_oid oid, identity "char") RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.set_replica_identity(table_oid oid, identity "char") RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on AS $$
 DECLARE
     token tid;
 BEGIN
+    PERFORM slipstream.try_exclude_grants(table_oid) WHERE identity IS NOT NULL; -- A user's command cannot wait for a GRANT that may not concern it.
     INSERT INTO slipstream.deferred_table VALUES (4294967295) RETURNING ctid INTO token;
     PERFORM set_config('slipstream.identity_command', token::text, true);
     PERFORM slipstream.execute_without_triggers(concat(
@@ -120,12 +114,15 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.update_replica_identities(tag text, relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     is_own_command constant boolean := current_setting('slipstream.is_own_command', true) IS NOT DISTINCT FROM 'on';
-    statements constant text := CASE WHEN tag = 'ALTER TABLE' AND NOT is_own_command THEN slipstream.get_running_statements() END;
+    requested_names name[] := '{}';
     postponed oid[] := '{}';
     t record;
 BEGIN
-    FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_replica_identities(%L, %L)', relations,
-            CASE WHEN statements ~* '\mIDENTITY\s+FULL\M' THEN statements END)))
+    IF tag = 'ALTER TABLE' AND NOT is_own_command THEN
+        requested_names := ARRAY(SELECT command -> 'name_parts' ->> -1 FROM jsonb_array_elements(slipstream.list_running_table_commands('end')) command
+            WHERE command -> 'sets_full_identity' = 'true' AND command -> 'name_parts' <> 'null');
+    END IF;
+    FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_identity_changes(%L, %L)', relations, requested_names)))
         AS change(table_oid oid, expected_identity "char", has_valid_key boolean, is_published boolean, is_partition boolean)
     LOOP
         IF t.expected_identity = 'f' AND NOT (t.is_published OR t.is_partition OR is_own_command) THEN
@@ -207,6 +204,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.update_replica_identity(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF slipstream.filter_identity_changes(ARRAY[table_oid]) <> '{}' THEN
+        PERFORM slipstream.exclude_grants(table_oid);
         PERFORM slipstream.revisit_table(table_oid);
         IF slipstream.filter_identity_changes(ARRAY[table_oid]) <> '{}' THEN
             RAISE 'the event trigger has not changed the replica identity of table %: the server''s log can have the reason',

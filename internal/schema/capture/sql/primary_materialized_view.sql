@@ -23,7 +23,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.log_deleted_rows(view_oid oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
 BEGIN
     PERFORM slipstream.execute_without_triggers(format('ALTER MATERIALIZED VIEW %s REPLICA IDENTITY FULL', view_oid::regclass))
-    WHERE EXISTS (SELECT FROM pg_class WHERE oid = view_oid AND relkind = 'm' AND relreplident = 'd');
+    WHERE CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = view_oid AND relkind = 'm' AND relreplident = 'd') THEN slipstream.try_exclude_grants(view_oid) END;
 EXCEPTION WHEN OTHERS THEN
     NULL; -- defer_mismatched_tables finds the view again.
 END $$;

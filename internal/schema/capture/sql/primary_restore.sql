@@ -10,8 +10,11 @@ DECLARE
 BEGIN
     IF current_setting('slipstream.is_own_command', true) = 'on' THEN
         RETURN;
-    ELSIF current_setting('slipstream.staging_publication', true) <> '' AND slipstream.get_running_statements() ~* 'slipstream' THEN
+    ELSIF current_setting('slipstream.staging_publication', true) <> '' THEN
         PERFORM slipstream.move_staged_tables(true); -- The command can name them.
+    END IF;
+    IF NOT slipstream.matches_query('publication', 'ALTER PUBLICATION "?slipstream') THEN
+        RETURN;
     END IF;
     FOREACH table_oid IN ARRAY slipstream.filter_relations(ARRAY(SELECT to_regclass(parts[1])::oid
         FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream(?:_staging_\d+|_wal)?"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
@@ -29,7 +32,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.uninstall_for_restore(user_search_path text) RETURNS void
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $function$
 BEGIN
-    IF user_search_path = '' AND current_query() ~ '(?n)^CREATE SCHEMA "?slipstream"?;'
+    IF user_search_path = '' AND slipstream.matches_query('schema', '(?cn)^CREATE SCHEMA "?slipstream"?;')
             AND pg_has_role(slipstream.get_session_role(), (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
         /* uninstall */
         DROP SCHEMA slipstream;
@@ -45,7 +48,7 @@ LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error SET lock_t
 DECLARE
     statement text;
 BEGIN
-    IF user_search_path <> '' OR strpos(current_query(), 'slipstream') = 0
+    IF user_search_path <> '' OR NOT slipstream.matches_query('slipstream', '')
             OR NOT pg_has_role(slipstream.get_session_role(), (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
         RETURN;
     END IF;

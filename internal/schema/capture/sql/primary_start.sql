@@ -2,30 +2,35 @@ CREATE OR REPLACE FUNCTION slipstream.get_session_role() RETURNS name LANGUAGE s
     SELECT coalesce(nullif(current_setting('role'), 'none')::name, session_user)
 $$;
 
--- The relation that a name in the user's statement refers to, or NULL.
-CREATE OR REPLACE FUNCTION slipstream.resolve_relation(relation_name text, user_search_path text) RETURNS oid LANGUAGE sql STRICT AS $$
-    SELECT coalesce(to_regclass(relation_name), (
-        SELECT relation FROM regexp_matches(
-                replace(user_search_path, '"$user"', quote_ident(slipstream.get_session_role())),
-                '"(?:[^"]|"")+"|[^\s",]+', 'g') WITH ORDINALITY s(name, n),
-            to_regclass(CASE WHEN cardinality(parse_ident(relation_name)) = 1 THEN name[1] || '.' || relation_name END) relation
-        WHERE relation IS NOT NULL ORDER BY n LIMIT 1))::oid
-$$;
-
--- The client's query, and the statements that its functions are running.
-CREATE OR REPLACE FUNCTION slipstream.get_running_statements() RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- The relation that a name in the user's statement refers to, or NULL. A catalog is never published, so it does not search pg_catalog first.
+CREATE OR REPLACE FUNCTION slipstream.find_named_relation(name_parts text[], user_search_path text) RETURNS oid LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    context text;
+    schema_names text[] := name_parts[cardinality(name_parts) - 1:cardinality(name_parts) - 1];
+    schema_name text;
+    relation_oid oid;
 BEGIN
-    GET DIAGNOSTICS context = PG_CONTEXT;
-    RETURN concat(context, ';', current_query());
+    IF cardinality(name_parts) = 1 THEN
+        schema_names := ARRAY(SELECT CASE WHEN parts[1] IN ('"$user"', '$user') THEN slipstream.get_session_role()
+                WHEN starts_with(parts[1], '"') THEN (parse_ident(parts[1]))[1] ELSE lower(parts[1] COLLATE "C") END
+            FROM regexp_matches(user_search_path, '"(?:[^"]|"")+"|[^\s",]+', 'g') parts);
+        schema_names := CASE WHEN 'pg_temp' = ANY (schema_names) THEN schema_names ELSE 'pg_temp'::text || schema_names END;
+    END IF;
+    FOREACH schema_name IN ARRAY schema_names LOOP
+        IF schema_name = 'pg_temp' OR has_schema_privilege(to_regnamespace(quote_ident(schema_name))::oid, 'USAGE') THEN
+            relation_oid := to_regclass(format('%I.%I', schema_name, name_parts[cardinality(name_parts)]));
+        END IF;
+        EXIT WHEN relation_oid IS NOT NULL;
+    END LOOP;
+    RETURN relation_oid;
 END $$;
 
 -- Whether the session's user can run SET UNLOGGED or SET EXPRESSION as that owner. A SECURITY DEFINER function is not told its caller's role.
 CREATE OR REPLACE FUNCTION slipstream.can_alter_as(owner_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT pg_has_role(session_user, owner_oid, 'MEMBER') OR EXISTS (SELECT FROM pg_proc
-        WHERE prosecdef AND pg_has_role(proowner, owner_oid, 'USAGE') AND has_function_privilege(slipstream.get_session_role(), oid, 'EXECUTE')
-          AND prosrc ~* 'UNLOGGED|EXPRESSION|EXECUTE' AND strpos((SELECT slipstream.get_running_statements()), proname) > 0)
+        WHERE oid = ANY (ARRAY(SELECT unnest(slipstream.list_running_functions(slipstream.get_call_stack()))))
+          AND prosecdef AND pg_has_role(proowner, owner_oid, 'USAGE')
+          -- A trigger's function needs no privilege.
+          AND (has_function_privilege(slipstream.get_session_role(), oid, 'EXECUTE') OR prorettype = 'trigger'::regtype))
 $$;
 
 -- The published tables that SET UNLOGGED or SET EXPRESSION of the table would fail on, if the session's user may alter them.
@@ -39,14 +44,16 @@ LANGUAGE sql STABLE AS $$
             THEN slipstream.is_published_in_snapshot(c.oid) END)
 $$;
 
-CREATE OR REPLACE FUNCTION slipstream.remove_comments(statements text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
-DECLARE
-    innermost_comment constant text := '--[^\n]*|/\*(?:[^*/]|(?:\*+|/+)[^*/])*\*+/';
+-- Those of the commands of list_running_table_commands that would fail, each with its table_oid and its blocking_tables.
+CREATE OR REPLACE FUNCTION slipstream.inspect_table_commands(commands jsonb, user_search_path text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    WHILE statements ~ innermost_comment LOOP
-        statements := regexp_replace(statements, innermost_comment, ' ', 'g');
-    END LOOP;
-    RETURN statements;
+    RETURN (SELECT coalesce(jsonb_agg(to_jsonb(blocked)), '[]') FROM (
+        SELECT table_oid, sets_expression, CASE WHEN sets_expression OR slipstream.is_published_in_snapshot(table_oid) THEN ARRAY(
+                SELECT unnest(slipstream.list_blocking_tables(table_oid, false, false)) WHERE sets_unlogged
+                UNION SELECT unnest(slipstream.list_blocking_tables(table_oid, true, adds_generated_column)) WHERE sets_expression) END AS blocking_tables
+        FROM jsonb_to_recordset(commands) command(name_parts text[], sets_unlogged boolean, sets_expression boolean, adds_generated_column boolean),
+            slipstream.find_named_relation(name_parts, user_search_path) table_oid
+        WHERE table_oid IS NOT NULL OFFSET 0) blocked WHERE blocking_tables <> '{}');
 END $$;
 
 -- PostgreSQL rejects SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published table.
@@ -55,43 +62,28 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.unpublish_altered_tables(user_search_path text) RETURNS void
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
 DECLARE
-    identifier constant text := '(?:"(?:[^"]|"")+"|[^\s".;*()]+)';
-    statements text := slipstream.get_running_statements();
-    uncommented text;
-    parts text[];
-    table_oid oid;
-    blocking_tables oid[];
+    commands jsonb;
+    command record;
     is_taking_command_lock boolean := false;
     user_lock_timeout text := current_setting('lock_timeout');
 BEGIN
-    IF statements !~* 'SET(\s|/\*.*\*/|--[^\n]*\n)+(UNLOGGED|EXPRESSION)' THEN
+    commands := jsonb_path_query_array(slipstream.list_running_table_commands('start'), '$[*] ? (@.sets_unlogged == true || @.sets_expression == true)');
+    IF commands = '[]' THEN
         RETURN;
     END IF;
-    -- What looks like a comment can be a part of a literal or a name, so the original text is searched too.
-    uncommented := nullif(slipstream.remove_comments(statements), statements);
-    FOR parts IN SELECT regexp_matches(statement, format(
-            'ALTER\s+TABLE\M\s*(?:IF\s+EXISTS\M\s*)?(?:ONLY\M[\s(]*)?(%1$s(?:\s*\.\s*%1$s){0,2})(?:[\s*)]|(?<="))(.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
-        FROM (SELECT regexp_split_to_table(concat_ws(';', statements, uncommented), ';|\nSQL statement')
-            -- A semicolon can be a part of a name or a literal.
-            UNION ALL SELECT command[1] FROM regexp_matches(concat_ws(';', statements, uncommented), 'ALTER\s+TABLE\M(?:"[^"\n]*"|''[^'']*''|[^;"''])*', 'gi') command
-                WHERE strpos(command[1], ';') > 0) s(statement)
-        WHERE statement ~* 'SET\s+(UNLOGGED|EXPRESSION)'
+    FOR command IN SELECT DISTINCT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_table_commands(%L, %L)', commands, user_search_path)))
+        AS blocked(table_oid oid, sets_expression boolean, blocking_tables oid[])
     LOOP
-        BEGIN
-            table_oid := slipstream.resolve_relation(parts[1], user_search_path);
-        EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR feature_not_supported THEN
-            CONTINUE; -- The text is no statement, but for example the template of one.
-        END;
-        blocking_tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(format(
-            'slipstream.list_blocking_tables(%L, %L, %L)', table_oid, upper(parts[3]) = 'EXPRESSION', parts[2] ~* 'GENERATED')))::oid);
         -- The only ALTER TABLE of the text is this command. Taking its lock first avoids an upgrade from that of ALTER PUBLICATION.
-        IF cardinality(blocking_tables) > 0 AND statements !~* 'ALTER\s+TABLE.*ALTER\s+TABLE' AND has_table_privilege(table_oid, 'UPDATE') THEN
+        IF jsonb_array_length(commands) = 1 AND has_table_privilege(command.table_oid, 'UPDATE')
+            AND concat(slipstream.get_call_stack(), ';', current_query()) !~* 'ALTER\s+TABLE.*ALTER\s+TABLE'
+        THEN
             is_taking_command_lock := true;
-            EXECUTE format('LOCK TABLE %s %s', CASE upper(parts[3]) WHEN 'UNLOGGED' THEN 'ONLY' END, table_oid::regclass);
+            EXECUTE format('LOCK TABLE %s %s', CASE WHEN NOT command.sets_expression THEN 'ONLY' END, command.table_oid::regclass);
             is_taking_command_lock := false;
             PERFORM set_config('lock_timeout', '700ms', true) WHERE has_table_privilege('pg_publication_rel', 'DELETE'); -- See set_published.
         END IF;
-        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(oid) FROM unnest(blocking_tables) oid));
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(oid) FROM unnest(command.blocking_tables) oid));
         PERFORM set_config('lock_timeout', user_lock_timeout, true);
     END LOOP;
 EXCEPTION WHEN OTHERS THEN
