@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "The slot of relay {{ $labels.instance }} retains {{ $value | humanize1024 }}B of WAL on the primary."
           action: Check the primary's free disk space and the relay's status.
+      - alert: SlipstreamInactiveSlotRetainsWAL
+        expr: slipstream_relay_inactive_slot_retained_bytes > 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slot of a stopped relay retains {{ $value | humanize1024 }}B of WAL on the primary."
+          action: Start that relay, or drop its slot if it is retired. `slipstream status` names the slot.
       - alert: SlipstreamStandbyNotReady
         expr: slipstream_relay_unready_standbys > 0
         for: 15m

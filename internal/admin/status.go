@@ -176,6 +176,8 @@ type RelayStatus struct {
 	// SlotRetainedBytes is the WAL that the slot retains, and SlotLimitBytes is max_slot_wal_keep_size.
 	SlotRetainedBytes int64 `json:"slot_retained_bytes"`
 	SlotLimitBytes    int64 `json:"slot_limit_bytes"`
+	// InactiveSlots are those of stopped or retired relays that retain WAL on the primary.
+	InactiveSlots []InactiveSlot `json:"inactive_slots,omitempty"`
 	// WALSender is zero unless the source is pgoutput.
 	WALSender WALSenderStatus `json:"walsender,omitzero"`
 	// Standbys are the hosts of the primary DSN other than the primary.
@@ -187,6 +189,12 @@ type RelayStatus struct {
 	FollowerURLs []string `json:"follower_urls,omitempty"`
 	// MissingFollowerURLs are those of the nodes that have left within a week, unless an operator has had them forgotten.
 	MissingFollowerURLs []string `json:"missing_follower_urls,omitempty"`
+}
+
+// InactiveSlot is a slot of another relay from which nothing streams.
+type InactiveSlot struct {
+	Name          string `json:"name"`
+	RetainedBytes int64  `json:"retained_bytes"`
 }
 
 // WALSenderStatus describes the process on the primary that runs pgoutput.

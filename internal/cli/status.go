@@ -158,6 +158,10 @@ func listRelayNotes(status admin.RelayStatus) []string {
 	if utilization := status.WALSender.Utilization; utilization >= highWALSenderUtilization {
 		notes = append(notes, fmt.Sprintf("pgoutput's walsender was busy for %.0f%% of the last 30 s; at 100%% the replicas fall behind", 100*utilization))
 	}
+	for _, slot := range status.InactiveSlots {
+		notes = append(notes, fmt.Sprintf("the inactive slot %s retains %s of WAL; if its relay is retired, drop it with pg_drop_replication_slot",
+			slot.Name, formatBytes(slot.RetainedBytes)))
+	}
 	for _, standby := range status.Standbys {
 		if standby.Ready {
 			notes = append(notes, fmt.Sprintf("standby %s has its slot", standby.Address))

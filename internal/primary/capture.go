@@ -62,21 +62,6 @@ func findInterruption(reason *string, err error) error {
 	return fmt.Errorf("%w: %s", ErrCaptureInterrupted, *reason)
 }
 
-const FindRestoreSQL = `
-	SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
-	WHERE datname = current_database() AND (application_name = 'pg_restore'
-	    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
-	       AND (query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|SECURITY|SET default_\w+|SET SESSION AUTHORIZATION) |SELECT (\* FROM )?pg_catalog\.|COPY \S+\..* FROM stdin;)'
-	           -- Ordinary jobs insert too. A restore does so before it has created any key.
-	           OR starts_with(query, 'INSERT INTO ') AND EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('slipstream', 'heartbeat') AND NOT hasindexes)))`
-
-// FindRestore names a session that seems to be restoring a dump into the database, or returns "". The dump contains
-// the objects of set-up, so the restore would fail if a relay created them first.
-func FindRestore(ctx context.Context, conn *pgx.Conn) (session string, err error) {
-	err = conn.QueryRow(ctx, FindRestoreSQL).Scan(&session)
-	return session, err
-}
-
 // CloseGap ends the interruption whose objects Setup has repaired. It returns the transaction that must end first, or "".
 func CloseGap(ctx context.Context, conn *pgx.Conn) (transaction string, err error) {
 	err = conn.QueryRow(ctx, "SELECT coalesce(slipstream.close_gap(), '') FROM set_config('synchronous_commit', 'local', true)").Scan(&transaction)

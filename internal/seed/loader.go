@@ -55,6 +55,8 @@ type loader struct {
 	recorder        *recorder
 	openLaterSource func(context.Context) (*source, error)
 	hasPrepared     bool
+	// abort ends load with the error.
+	abort context.CancelCauseFunc
 }
 
 func newLoader(config Config, database string, opened *source) *loader {
@@ -147,6 +149,8 @@ type loadResult struct {
 
 // load closes each snapshot as soon as it has read the last row from it.
 func (l *loader) load(ctx context.Context, tables []tablestate.Table) (result loadResult, err error) {
+	ctx, l.abort = context.WithCancelCause(ctx)
+	defer l.abort(nil)
 	var ended []*tableLoad
 	// A table is sent to copied once, so a copy worker never waits for an index build.
 	copied, isFinished := make(chan *tableLoad, len(tables)), make(chan struct{})
@@ -169,7 +173,7 @@ func (l *loader) load(ctx context.Context, tables []tablestate.Table) (result lo
 		group.Go(func() error { return l.recorder.run(groupCtx, isFinished) })
 	}
 	if err := group.Wait(); err != nil {
-		return result, err
+		return result, cmp.Or(context.Cause(ctx), err)
 	}
 	for _, load := range ended {
 		if load.isChanged.Load() {

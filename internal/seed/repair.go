@@ -67,6 +67,8 @@ func (l *loader) repairTable(ctx context.Context, table *tableLoad) error {
 	if table.position == l.snapshot.Position {
 		return nil
 	}
+	stopMonitor := l.monitorRelays(ctx, table.position)
+	defer stopMonitor()
 	// A repair writes the record itself, so the seed's state has to name this snapshot first.
 	if err := l.recorder.flushIfUsed(ctx); err != nil {
 		return err
@@ -75,7 +77,7 @@ func (l *loader) repairTable(ctx context.Context, table *tableLoad) error {
 	var changeCount int64
 	err := useStore(ctx, l.config, l.database, func(keys *pgx.Conn) error {
 		encoder, err := l.collectChangedKeys(ctx, keys, table)
-		if err != nil {
+		if stopMonitor(); err != nil {
 			return err
 		}
 		if changeCount = encoder.changeCount; changeCount > 0 {

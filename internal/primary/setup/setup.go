@@ -37,8 +37,16 @@ func SetupSQL() string { return wrapInTransaction(capture.InstallSQL()) }
 func Setup(ctx context.Context, dsn string) error { return runSetup(ctx, dsn, SetupSQL()) }
 
 // RepeatSetup is Setup after FindRestore has found nothing. It rolls back if a restore has begun meanwhile.
-func RepeatSetup(ctx context.Context, dsn string) error {
-	return runSetup(ctx, dsn, wrapInTransaction(capture.InstallSQL()+`
+func RepeatSetup(ctx context.Context, dsn string) error { return repeatSetup(ctx, dsn, "") }
+
+// RefreshSetup is RepeatSetup while capture works, as after VACUUM FULL. It is not urgent, so it gives way to any lock at once:
+// it holds locks on catalogs, and a user's deadlock check that fell into a wait of its own would fail the user's statement.
+func RefreshSetup(ctx context.Context, dsn string) error {
+	return repeatSetup(ctx, dsn, "SET LOCAL lock_timeout = '1ms';\n")
+}
+
+func repeatSetup(ctx context.Context, dsn, settings string) error {
+	return runSetup(ctx, dsn, wrapInTransaction(settings+capture.InstallSQL()+`
 		DO $restore$ BEGIN
 			PERFORM pg_stat_clear_snapshot();
 			IF (`+primary.FindRestoreSQL+`) <> '' THEN RAISE 'a restore has begun'; END IF;

@@ -39,7 +39,9 @@ type captureMonitor struct {
 	mutex        sync.Mutex
 	interruption error
 	gapEnd       change.Position
-	stopSource   context.CancelCauseFunc
+	// intactTime is the start of the last query that has found no interruption.
+	intactTime time.Time
+	stopSource context.CancelCauseFunc
 }
 
 // repair takes the next step of a repair, if one is needed. It returns nil once capture works, and else what it waits for.
@@ -85,13 +87,20 @@ func (o *primaryOrigin) getCaptureGapEnd() change.Position {
 	return o.capture.gapEnd
 }
 
+// getInterruptionAge returns an upper bound. A restore can have begun its first statement a little before capture was interrupted.
+func (g *captureMonitor) getInterruptionAge() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Since(g.intactTime.Add(-repairDelay))
+}
+
 func (g *captureMonitor) repairObjects(ctx context.Context, session *primary.Session) error {
 	if !g.state.NeedsSetup {
 		return nil
 	}
 	var restore string
 	if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		restore, err = primary.FindRestore(ctx, conn)
+		restore, err = primary.FindUnfinishedRestore(ctx, conn, g.getInterruptionAge())
 		return err
 	}); err != nil {
 		return err
@@ -156,7 +165,13 @@ func (g *captureMonitor) runQuery(ctx context.Context, session *primary.Session,
 // The set-up can take longer than a poll may, so it runs in the background until setupCtx ends.
 func (g *captureMonitor) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn, isSetupComplete bool) error {
 	wasSetupRunning := g.isSetupRunning.Load()
+	startTime := time.Now()
 	state, err := primary.ReadCaptureState(ctx, conn)
+	if err == nil && state.Interruption == nil {
+		g.mutex.Lock()
+		g.intactTime = startTime
+		g.mutex.Unlock()
+	}
 	needsSetup := state.NeedsSetup || state.HasPreviousRelease && isSetupComplete
 	if err != nil || state.Interruption != nil || !needsSetup || wasSetupRunning {
 		return cmp.Or(err, state.Interruption)
@@ -167,7 +182,7 @@ func (g *captureMonitor) checkObjects(ctx, setupCtx context.Context, conn *pgx.C
 	g.isSetupRunning.Store(true)
 	g.setups.Go(func() {
 		defer g.isSetupRunning.Store(false)
-		if err := setup.RepeatSetup(setupCtx, g.primaryDSN); err != nil && setupCtx.Err() == nil {
+		if err := setup.RefreshSetup(setupCtx, g.primaryDSN); err != nil && setupCtx.Err() == nil {
 			g.setupFailures.Warn(g.logger, "cannot repeat the set-up after a harmless change of its objects", err)
 		}
 	})

@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/setup"
 	"slipstream/internal/primary/slot"
@@ -74,6 +75,7 @@ type primaryOrigin struct {
 	identity                          identity
 	watermark                         primary.Watermark
 	slotRetainedBytes, slotLimitBytes int64
+	inactiveSlots                     []admin.InactiveSlot
 }
 
 func newPrimaryOrigin(config Config, directory string, latest *latestHistory) (*primaryOrigin, error) {
@@ -112,6 +114,7 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	defer o.mutex.Unlock()
 	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
+	status.InactiveSlots = o.inactiveSlots
 	status.UndescribedCommits = o.catalogs.countCommits()
 	status.WALSender = o.walSender.getStatus(time.Now())
 	status.Standbys = o.standbys.listStandbys(o.promotions)
@@ -398,10 +401,14 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 	var failures errorlog.Limiter
 	var settingsReader primary.LoadedSettingsReader
 	var runs runPoller
+	var senders primary.StalledSenderMonitor
 	setupCtx := ctx
 	defer o.capture.setups.Wait()
 	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			if err := primary.ReleaseSmartShutdown(ctx, conn); conn.IsClosed() {
+				return err
+			}
 			var sampleErr error
 			if current := o.getIdentity(); current.Source == SourcePgoutput { // The poll's own writes would make the walsender busy.
 				sampleErr = o.walSender.takeSample(ctx, conn, current.getSlotName())
@@ -426,7 +433,8 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 					return err
 				}
 			}
-			return errors.Join(sampleErr, settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
+			return errors.Join(sampleErr, senders.TerminateStalled(ctx, conn, primary.SendTimeout),
+				settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
 				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn),
 				o.visibility.readSetting(ctx, conn), o.replicaIdentities.Update(ctx, conn, pollInterval))
 		})
@@ -444,8 +452,15 @@ func (o *primaryOrigin) measureSlot(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
+	inactiveSlots, err := pgclient.QueryRows(ctx, conn, pgx.RowToStructByPos[admin.InactiveSlot], `
+		SELECT slot_name::text, (pg_current_wal_lsn() - restart_lsn)::bigint FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND NOT starts_with(slot_name, $2) AND NOT active AND restart_lsn IS NOT NULL
+		  AND coalesce(database = current_database(), true) ORDER BY 1`, slot.Prefix, o.getIdentity().getSlotName())
+	if err != nil {
+		return err
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.slotRetainedBytes, o.slotLimitBytes = retainedBytes, limitBytes
+	o.slotRetainedBytes, o.slotLimitBytes, o.inactiveSlots = retainedBytes, limitBytes, inactiveSlots
 	return nil
 }

@@ -149,6 +149,13 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("holds", "Seeds and table copies that hold the log.", func(s admin.RelayStatus) float64 { return float64(s.Holds) })
 	addGauge("subscribers", "Connected replicas and relays.", func(s admin.RelayStatus) float64 { return float64(len(s.Subscribers)) })
 	addGauge("slot_retained_bytes", "WAL that the relay's slot retains on the primary.", func(s admin.RelayStatus) float64 { return float64(s.SlotRetainedBytes) })
+	addGauge("inactive_slot_retained_bytes", "WAL that the oldest slot of a stopped or retired relay retains on the primary.", func(s admin.RelayStatus) float64 {
+		var retainedBytes int64
+		for _, slot := range s.InactiveSlots {
+			retainedBytes = max(retainedBytes, slot.RetainedBytes)
+		}
+		return float64(retainedBytes)
+	})
 	addGauge("slot_limit_bytes", "The primary's max_slot_wal_keep_size, or 0 if it is unlimited or unknown.", func(s admin.RelayStatus) float64 { return float64(s.SlotLimitBytes) })
 	addGauge("walsender_utilization", "Share of the last 30 s in which pgoutput's walsender was busy.", func(s admin.RelayStatus) float64 { return s.WALSender.Utilization })
 	addGauge("walsender_saturated", "1 if pgoutput's walsender is busy and at least 1 s behind the primary.", func(s admin.RelayStatus) float64 {

@@ -30,6 +30,19 @@ tests:
         eval_time: 16m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
 
+  - name: an inactive slot retains over 1 GiB for 15 minutes
+    interval: 15s
+    input_series:
+      - {series: 'slipstream_relay_inactive_slot_retained_bytes{instance="a"}', values: '2e9x80'}
+      - {series: 'slipstream_relay_inactive_slot_retained_bytes{instance="b"}', values: '1e9x80'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamInactiveSlotRetainsWAL", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamInactiveSlotRetainsWAL", alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
   - name: a standby is not ready for 15 minutes
     interval: 15s
     input_series:
