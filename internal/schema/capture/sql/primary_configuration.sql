@@ -14,7 +14,7 @@ CREATE OR REPLACE FUNCTION slipstream.get_absent_host_rules() RETURNS jsonb LANG
     SELECT '{"failure": "a later release has removed the stored rules", "isLost": true}'::jsonb
 $$;
 
-CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (pg_stat_file(path, true)).modification BETWEEN pg_conf_load_time() AND clock_timestamp();
 EXCEPTION WHEN insufficient_privilege THEN
