@@ -21,9 +21,11 @@ func TestLimitsOfRouterWithPrimary(t *testing.T) {
 	startFleet(t, clustertest.Options{RoutesWrites: true, ReplicaCount: 1, Fixture: writeFixture + `
 		CREATE VIEW described AS SELECT relname FROM pg_class WHERE relname = 'item';
 		CREATE TABLE visit (id int PRIMARY KEY, address inet DEFAULT inet_client_addr());
-		GRANT ALL ON described, visit TO app`}, "--connect-timeout", "3s", "--outage-staleness", "10min").runInOrder(t,
+		CREATE TABLE booking (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+		GRANT ALL ON described, visit, booking TO app`}, "--outage-staleness", "10min").runInOrder(t,
 		namedTest{"OIDs", testOIDsInReadOnlyTransaction},
 		namedTest{"addresses", testAddressInDefault},
+		namedTest{"identity columns", testPreparedInsertWithIdentity},
 		namedTest{"other writes", testWriteBesideRouter},
 		namedTest{"outage", testCatalogReadsDuringOutage},
 	)
@@ -41,6 +43,13 @@ func testOIDsInReadOnlyTransaction(t *testing.T, f *fleet) {
 func testAddressInDefault(t *testing.T, f *fleet) {
 	testsupport.ExpectKnownIssue(t, "Triggers and defaults get the router's address", `got "127.0.0.1 I"`,
 		compareResponse(f.connectFrom(t, 3).query("INSERT INTO visit VALUES (1) RETURNING host(address)"), "127.0.0.3 I"))
+}
+
+func testPreparedInsertWithIdentity(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.expect("BEGIN READ ONLY", "T")
+	testsupport.ExpectKnownIssue(t, "A replica cannot prepare an INSERT into a table with an identity column", `got "!25006 E"`,
+		compareResponse(c.query("PREPARE add AS INSERT INTO booking DEFAULT VALUES"), "T"))
 }
 
 func testWriteBesideRouter(t *testing.T, f *fleet) {

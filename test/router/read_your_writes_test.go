@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -10,7 +11,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-// TestPoolReadsItsWrites cuts the replica off before each write, and reconnects it only once the read waits.
+// TestPoolReadsItsWrites cuts the replica off before each write, and reconnects it after it has answered a read that accepts staleness.
 func TestPoolReadsItsWrites(t *testing.T) {
 	t.Parallel()
 	const read = onReplica + ", value FROM counter"
@@ -57,6 +58,6 @@ func TestSessionScopeIgnoresLaterWritesOfTheRole(t *testing.T) {
 		f.relayLinks[0].cut()
 		defer f.relayLinks[0].heal()
 		writer.expect("UPDATE counter SET value = value + 1", "I")
-		return reader.query("SELECT value FROM counter") == previous
+		return reader.query("SELECT value FROM counter") == previous && !strings.HasPrefix(previous, "!")
 	})
 }
