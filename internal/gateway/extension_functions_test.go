@@ -22,7 +22,7 @@ func TestFunctionWithExternalEffectsRunsOnce(t *testing.T) {
 	client := r.connect(longWaitKeywords)
 	for _, source := range []string{"by_oid", "by_other_name", "read_view('by_' || 'other_name') id"} {
 		r.exec("TRUNCATE audit")
-		client.expect(fmt.Sprintf("SELECT set_config('slipstream.max_staleness', (id - 1)::text, true) FROM %s", source), "!72000 I")
+		client.expect(fmt.Sprintf("SELECT set_config('slipstream.max_staleness', (id - 1)::text, true) FROM %s", source), "!72000 I", "0 I") // A heartbeat can precede the snapshot.
 		if rowCount := pgtest.QueryValue[int](t, r.admin, "SELECT count(*) FROM audit"); rowCount != 1 {
 			t.Errorf("a query of %s inserted %d rows, expected 1", source, rowCount)
 		}
