@@ -24,11 +24,11 @@ func (f *fleet) noteRelayHistory(relayURL string, history change.History) {
 }
 
 // admitPrimary is routing.Histories.AdmitPrimary. Once it has returned, no span starts on a replica of an earlier timeline.
-func (f *fleet) admitPrimary(address string, run change.Run) error {
+func (f *fleet) admitPrimary(address string, isOnlyCandidate bool, run change.Run) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	defer f.publish()
-	return f.histories.AdmitPrimary(address, run, f.view.Load().states)
+	return f.histories.AdmitPrimary(address, isOnlyCandidate, run, f.view.Load().states)
 }
 
 func (s *session) confirmRestart() (hasAdvanced bool) {

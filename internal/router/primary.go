@@ -20,6 +20,8 @@ type primaryServer struct {
 	hosts atomic.Pointer[[]primaryHost]
 	// address is that of the latest successful login.
 	address atomic.Pointer[string]
+	// standbyAddresses are those that the latest login has found, if it has failed.
+	standbyAddresses atomic.Pointer[[]string]
 	// route has the connections. No monitor probes it.
 	route         *replica
 	access        routing.PrimaryAccess

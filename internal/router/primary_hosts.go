@@ -59,6 +59,16 @@ func (p *primaryServer) listHosts(dsn string) []primaryHost {
 	return slices.Concat(hosts[first:], hosts[:first])
 }
 
+var errStandby = errors.New("it is a standby")
+
+// isOnlyCandidate reports whether no host but the one at address can be the primary.
+func (p *primaryServer) isOnlyCandidate(address string) bool {
+	standbys := p.standbyAddresses.Load()
+	return !slices.ContainsFunc(*p.hosts.Load(), func(host primaryHost) bool {
+		return host.address != address && (standbys == nil || !slices.Contains(*standbys, host.address))
+	})
+}
+
 // openPrimaryConnection logs in as the role of the pool's clients, on the first host that is the primary. It prefers to return a server's error.
 func (s *session) openPrimaryConnection(deadline time.Time) (*connection, error) {
 	p := s.server.primary
@@ -70,11 +80,16 @@ func (s *session) openPrimaryConnection(deadline time.Time) (*connection, error)
 	}, (*connection).close)
 	if index >= 0 {
 		p.address.Store(&hosts[index].address)
+		p.standbyAddresses.Store(nil)
 		s.server.metrics.openedConnections.Inc()
 		return c, nil
 	}
-	var failures []string
+	var failures, standbys []string
+	defer func() { p.standbyAddresses.Store(&standbys) }()
 	for index, err := range errs {
+		if errors.Is(err, errStandby) {
+			standbys = append(standbys, hosts[index].address)
+		}
 		if isServerRefusal(err) {
 			return nil, err
 		}

@@ -35,7 +35,10 @@ func (s *session) logInToHost(ctx context.Context, host primaryHost) (*connectio
 		if err == nil {
 			return c, nil
 		}
-		if c.close(); !isServerRefusal(failure) {
+		if c.close(); errors.Is(err, errStandby) {
+			return nil, err
+		}
+		if !isServerRefusal(failure) {
 			failure = err
 		}
 	}
@@ -70,7 +73,7 @@ func (s *session) logInToBackend(c *connection, tlsConfig *tls.Config) error {
 	}
 	_ = socket.SetDeadline(time.Time{})
 	if c.parameters.get("in_hot_standby") == "on" {
-		return errors.New("it is a standby")
+		return errStandby
 	}
 	return s.identifyPrimary(c)
 }
@@ -95,7 +98,7 @@ func (s *session) identifyPrimary(c *connection) error {
 	}
 	c.backend.origin = routerlink.Point{History: run.History, StartTime: run.StartTime, ResetTime: run.ResetTime}
 	c.backend.positionFunction = uint32(functionOID)
-	if err := s.server.fleet.admitPrimary(c.backend.host.address, run); err != nil {
+	if err := s.server.fleet.admitPrimary(c.backend.host.address, s.server.primary.isOnlyCandidate(c.backend.host.address), run); err != nil {
 		return err
 	}
 	if config := &s.server.config; config.PrimaryPoolSize == 0 {

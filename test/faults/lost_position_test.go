@@ -1,7 +1,9 @@
 package faults_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,7 +52,8 @@ func TestDiskCopyOfThePrimarySuppliesNoSequenceValues(t *testing.T) {
 	testsupport.RequireNoError(t, clone.Start(t.Context()))
 	pgtest.Exec(t, clone.Open(t), "SELECT setval('number', 1000)")
 	c.Replicas[0].PrimaryDSN = pgtest.FormatDSN(clone.Port(), production.Port())
-	testsupport.RequireNoError(t, c.Replicas[0].Restart())
+	// Without that file the replica does not begin with the host that it used last.
+	testsupport.RequireNoError(t, errors.Join(c.Replicas[0].Stop(), os.Remove(filepath.Join(c.Replicas[0].DataDirectory, "timeline.json")), c.Replicas[0].Start()))
 	c.WaitUntilCaughtUp(t)
 	if value := pgtest.QueryValue[int](t, c.ConnectReplicaWithLongWait(t, 0), "SELECT last_value FROM number"); value != 7 {
 		t.Errorf("the sequence has the value %d, expected 7", value)

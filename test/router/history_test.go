@@ -68,10 +68,12 @@ func TestSessionsFollowTheRunsOfThePrimary(t *testing.T) {
 	standby := primary.StartStandby(t, settings)
 	f := startFleet(t, clustertest.Options{RoutesWrites: true, ReplicaCount: 1, Fixture: writeFixture, Source: "wal",
 		PrimaryDSN: pgtest.FormatDSN(primary.Port(), standby.Port()) + "&target_session_attrs=read-write"})
+	synchronousCommit := "on"
 	// The WAL after the commit leaves the session at a position that no commit has.
 	write := func(c *client, expected int) {
 		t.Helper()
-		c.expect(fmt.Sprintf("BEGIN; %s; COMMIT; BEGIN; INSERT INTO event DEFAULT VALUES; ROLLBACK", incrementCounter), fmt.Sprint(expected, " I"))
+		c.expect(fmt.Sprintf("BEGIN; SET LOCAL synchronous_commit = %s; %s; COMMIT; BEGIN; INSERT INTO event DEFAULT VALUES; ROLLBACK",
+			synchronousCommit, incrementCounter), fmt.Sprint(expected, " I"))
 		pgtest.WaitUntil(t, "the router has read the session's state", func() bool { return f.GetRouterStatus(t, 0).Primary.ActiveConnections == 0 })
 	}
 	kept, lostAtOnce, lostLater := f.connect(t), f.connect(t), f.connect(t)
@@ -86,11 +88,12 @@ func TestSessionsFollowTheRunsOfThePrimary(t *testing.T) {
 
 	t.Log("a crash recovery keeps the postmaster")
 	crash := f.loseNextCommit(t, primary)
+	synchronousCommit = "off"
 	for index, c := range []*client{lostAtOnce, lostLater} {
-		c.expect("SET synchronous_commit = off", "I")
 		write(c, 4+index)
 	}
 	crash()
+	synchronousCommit = "on"
 	testsupport.RequireNoError(t, f.Relays[0].Start())
 	f.ExecPrimary(t, "INSERT INTO item SELECT id, 'new' FROM generate_series(1001, 20000) id")
 	f.WaitUntilCaughtUp(t)
@@ -260,7 +263,6 @@ func TestRouterDoesNotWriteToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 	pgtest.Exec(t, former.Open(t), fixture+writeFixture)
 	f.addRoute(t, 0)
 	early, late := f.connect(t), f.connect(t)
-	pgtest.WaitUntil(t, "the replica's heartbeat is current", func() bool { return *f.GetRouterStatus(t, 0).Replicas[0].StalenessSeconds < 0.3 })
 	early.expect(incrementCounter, "1 I")
 	present.Stop()
 	f.waitForRoute(t, 0, admin.RouteStale)

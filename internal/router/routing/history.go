@@ -83,15 +83,19 @@ func CheckHistory(history, expected change.History) error {
 // AdmitPrimary follows each login on the writable server at address. It returns an error unless that is the fleet's primary.
 //
 // Two servers can have one timeline number, as a disk copy and its original do. Only the relays decide between them,
-// so the router moves to another host on one timeline only after a replica has.
-func (h *Histories) AdmitPrimary(address string, run change.Run, fleet Fleet) error {
+// so the router moves to another host on one timeline only after a replica has. That includes its first choice among several hosts.
+// isOnlyCandidate is set if all other hosts are standbys.
+func (h *Histories) AdmitPrimary(address string, isOnlyCandidate bool, run change.Run, fleet Fleet) error {
 	h.NoteReport(Reporter{ReporterHost, address}, run.History)
 	if err := fleet.CheckPrimary(run, h.expected); err != nil {
 		return err
 	}
-	hasMoved := run.History == h.primaryRun.History && address != h.primaryAddress && run.StartTime != h.primaryRun.StartTime
-	if hasMoved && !slices.ContainsFunc(fleet, func(r Replica) bool { return r.followsPostmaster(run) }) {
-		return fmt.Errorf("it has the timeline of %s, and no replica follows it", h.primaryAddress)
+	mayHaveRival := slices.ContainsFunc(fleet, func(r Replica) bool { return r.History == run.History })
+	if run.History == h.primaryRun.History {
+		mayHaveRival = address != h.primaryAddress && run.StartTime != h.primaryRun.StartTime
+	}
+	if mayHaveRival && !isOnlyCandidate && !slices.ContainsFunc(fleet, func(r Replica) bool { return r.followsPostmaster(run) }) {
+		return fmt.Errorf("no replica follows it, and another host can be the primary of timeline %d", run.Timeline)
 	}
 	h.primaryAddress, h.primaryRun = address, run
 	return nil

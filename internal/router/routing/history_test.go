@@ -66,14 +66,16 @@ func TestOnlyTheFollowedPrimaryIsUsed(t *testing.T) {
 		{"an earlier timeline", "first", newRun(1, 7, 1), stale, false},
 		{"another system", "first", otherSystem, stale, false},
 		{"another primary beside the followed one", "first", newRun(2, 8, 1), fresh, false},
+		{"another primary beside stale replicas", "first", newRun(2, 8, 1), stale, false},
 		{"the followed primary", "second", followed, fresh, true},
 		{"another host during an outage", "first", newRun(2, 8, 1), stale, false},
 		{"a restart during an outage", "second", newRun(2, 9, 1), stale, true},
 		{"a host that a replica has followed", "first", followed, stale, true},
+		{"a host whose rivals are standbys", "only", newRun(2, 10, 1), stale, true},
 		{"a promoted standby", "third", newRun(3, 5, 1), fresh, true},
 		{"its predecessor", "first", followed, fresh, false},
 	} {
-		if err := histories.AdmitPrimary(step.address, step.run, step.fleet); (err == nil) != step.isAdmitted {
+		if err := histories.AdmitPrimary(step.address, step.address == "only", step.run, step.fleet); (err == nil) != step.isAdmitted {
 			t.Errorf("%s: got %v", step.description, err)
 		}
 	}
