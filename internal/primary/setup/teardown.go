@@ -60,7 +60,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	}
 	defer primary.Close(conn)
 
-	if _, err := conn.Exec(ctx, capture.RejectDependentsSQL()); err != nil {
+	if _, err := conn.Exec(ctx, capture.RejectRunningDumpSQL()+capture.RejectDependentsSQL()); err != nil {
 		return report, fmt.Errorf("nothing was removed: %w", err)
 	}
 	// Slots go first: they retain WAL, and dropping them needs no table lock.
@@ -107,7 +107,7 @@ func dropObjects(ctx context.Context, conn *pgx.Conn, report *TeardownReport) er
 			return fmt.Errorf("dropped the slots, event triggers and publications, but not the schema slipstream: %w", err)
 		}
 	}
-	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+`
+	if err := runScript(ctx, conn, wrapInTransaction(capture.RejectRunningDumpSQL()+capture.UninstallSQL()+`
 		DO $$ BEGIN DROP SCHEMA IF EXISTS slipstream; EXCEPTION WHEN dependent_objects_still_exist THEN NULL; END $$;`)); err != nil {
 		return fmt.Errorf("drop the schema slipstream: %w", err)
 	}

@@ -37,6 +37,7 @@ func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
 		{"/* uninstall */", readSQL("primary_uninstall")},
 		{"/* reject dependents */", readSQL("reject_dependents")},
+		{"/* reject running dump */", readSQL("reject_running_dump")},
 		{"/* deactivate */", DeactivateSQL()},
 		{"/* has foreign schema */", readSQL("has_foreign_schema")},
 		{"/* is restored schema */", IsRestoredSchemaSQL()},
@@ -58,6 +59,11 @@ func DeactivateSQL() string { return readSQL("primary_deactivate") }
 // RejectDependentsSQL returns a statement that fails, with their names, if UninstallSQL would because of a user's objects.
 func RejectDependentsSQL() string {
 	return expandInstallation("DO $$ BEGIN /* reject dependents */ END $$")
+}
+
+// RejectRunningDumpSQL returns a statement that fails with lock_not_available while a dump has locked Slipstream's tables.
+func RejectRunningDumpSQL() string {
+	return expandInstallation("DO $$ BEGIN /* reject running dump */ END $$;")
 }
 
 // HasForeignSchemaSQL returns a condition that holds if the schema slipstream is a user's. It does not need InstallSQL.

@@ -12,3 +12,4 @@
 **Cost.** Concurrent changes of several role catalogs can make the capture miss its locks more often. That was not measured.
 
 **What remains.** A later lock wait of the capture, while it holds all four catalogs, could close a cycle too. That was not reproduced.
+In three later attempts, a transaction locked `schema_change` and ran `ALTER ROLE` while the capture waited for that table. The capture's `lock_timeout` of 50 ms ended its wait each time, long before the user's deadlock check.

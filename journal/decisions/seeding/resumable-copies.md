@@ -61,7 +61,7 @@ No row was wrong in any of these runs, on both sources, from the primary and fro
 |---|---|
 | A resumed seed kept copying a table that had been excluded since, so excluding it did not resolve a full disk. | Other patterns start the seed again. Applying them to the partial store would build every missing key index. |
 | At each snapshot, a table copy read the log once for every large table that it had not begun. | A record without blocks is no reason for a repair. |
-| While no relay answered, a seed held its next snapshot without a limit, because the repair waited for the log. | It reads the log once before it takes that snapshot. An outage that begins during a repair still holds one. |
+| While no relay answered, a seed held its next snapshot without a limit, because the repair waited for the log. | It reads the log once before it takes that snapshot. An outage that begins during a repair [ends the attempt](../../bugs/seeding/snapshot-during-relay-outage.md). |
 | The bounds of a growing table's ranges move. Each small rest counted as a whole range: 76 MB of progress for about 10 MB of tables, at one range for each snapshot. | A rest has its share of the bytes, and is merged with the next range. |
 
 **Wrong guesses:** that an extension's table has its script's indexes during the load, which a later piece would not update (the store drops them first), and that

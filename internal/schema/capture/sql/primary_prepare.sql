@@ -72,6 +72,7 @@ BEGIN
 
     IF altered_names IS NULL OR EXISTS (SELECT FROM unnest(altered_names) name WHERE name ~ '^(table|function) ') THEN
         /* reject dependents */
+        /* reject running dump */
     END IF;
     -- primary_activate.sql gives the roles that take dumps these privileges again. A first set-up has none to keep.
     PERFORM set_config('slipstream.kept_grants', concat(string_agg(format('GRANT %s ON %s TO %s', privilege_type, object,
