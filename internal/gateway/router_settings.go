@@ -18,6 +18,8 @@ type settingChanges struct {
 	hasChangedSettings bool
 	// hasLocalSettings is set from an assignment of a built-in parameter to the end of its transaction.
 	hasLocalSettings bool
+	// hasNamedObject is set from an assignment of one of catalogSettings to the next export.
+	hasNamedObject bool
 	// hasRunNativeCode is set from runsNativeCode to the next export.
 	hasRunNativeCode bool
 	// exportedSettings is the result of the last export. hasRoundedSetting is set if that lacks digits of a value.
@@ -49,6 +51,7 @@ func (s *session) noteRoutedAssignments(assignments []statement.Assignment) {
 		}
 		name := statement.LowerASCII(assignment.Name.Value)
 		s.noteAssignedName(name)
+		c.hasNamedObject = c.hasNamedObject || !assignment.IsLocal && slices.Contains(catalogSettings, name)
 		if value := assignment.Value; value.IsKnown && !assignment.IsLocal && routerlink.MayBeReal(value.Value) &&
 			len(c.assignedValues) < statement.MaxPlaceholderCount {
 			addToMap(&c.assignedValues, name, value.Value)
@@ -148,6 +151,10 @@ func (s *session) exportSettings(report *routerlink.Report) {
 	if c.hasChangedSettings, c.hasUnreportedCommit = !isExported, !isExported; !isExported {
 		return
 	}
+	if status := s.server.config.Publisher.GetStatus(); c.hasNamedObject && status.Published { // The session's next replica needs that object too.
+		s.clientOutput = s.server.config.Routers.GetHistory().getPoint(status.Position).AppendMessage(s.clientOutput)
+	}
+	c.hasNamedObject = false
 	clear(c.placeholders)
 	c.hasRoundedSetting = false
 	for index := range settings {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -274,4 +276,22 @@ func (f *fleet) connectDirectly(t *testing.T) *client {
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Conn().Close() })
 	return &client{t: t, conn: conn}
+}
+
+func testNewRoleFollowsToLaggingReplica(t *testing.T, f *fleet) {
+	c := f.connect(t, "options=-c slipstream.max_staleness=off")
+	f.relayLinks[1].cut()
+	defer f.relayLinks[1].heal()
+	f.ExecPrimary(t, "CREATE ROLE newcomer ROLE app")
+	other := f.connect(t)
+	pgtest.WaitUntil(t, "the first replica has the role", func() bool { return other.query("SELECT 1 FROM pg_roles WHERE rolname = 'newcomer'") == "1 I" })
+	c.expect("SET ROLE newcomer", "I")
+	f.routerLinks[1].heal()
+	f.waitForRoute(t, 1, admin.RouteServing, admin.RouteStale)
+	f.routerLinks[0].refuse()
+	f.waitForRoute(t, 0, admin.RouteUnreachable)
+	c.sendQuery("SELECT current_user")
+	pgtest.WaitUntil(t, "the client waits for the second replica", func() bool { return f.GetRouterStatus(t, 0).Replicas[1].ActiveConnections == 1 })
+	f.relayLinks[1].heal()
+	c.expectResponse("the read on the lagging replica", "newcomer I")
 }

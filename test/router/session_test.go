@@ -33,6 +33,7 @@ func TestSessionStateFollowsTheClient(t *testing.T) {
 		namedTest{"statements", testStatementsFollow}, namedTest{"unnamed statement", testUnnamedStatementFollows},
 		namedTest{"statement types", testStatementKeepsItsTypes}, namedTest{"statement settings", testStatementKeepsItsSettings},
 		namedTest{"pinning", testPinning}, namedTest{"computed SQL", testComputedSQLLeaksNothing},
+		namedTest{"new role", testNewRoleFollowsToLaggingReplica},
 		namedTest{"role defaults", testNewSessionGetsNewDefaults}, namedTest{"large messages", testLargeMessages},
 		namedTest{"cached types", testCachedTypes}, namedTest{"replaced type", testStatementNoticesReplacedType},
 		namedTest{"local types", testLocalTypesEndSession}, namedTest{"full pool", testFullPool})

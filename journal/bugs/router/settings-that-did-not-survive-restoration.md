@@ -12,3 +12,8 @@ and `search-path-ends-session-if-set-config-is-revoked`.
 A function that assigns 0.30000001 is still taken to have assigned 0.3: no function of PostgreSQL returns more digits.
 
 **Tests.** `TestBackendHandOver` (settings, revoked set_config) and `TestStateOnPrimary` (settings, hidden state).
+
+## A new role was missing on a lagging replica
+
+A later test, `set-role-ends-session-that-moves-to-lagging-replica`, showed that `SET ROLE` reads the catalog without advancing the session's position, so the next replica did not wait for the role, and the session ended.
+The export after an assignment that names a role or a text search configuration now reports the published position. Test: `TestSessionStateFollowsTheClient` (new role).
