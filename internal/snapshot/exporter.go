@@ -35,7 +35,10 @@ const (
 		('statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')`
 	// Under READ COMMITTED each export takes a new snapshot.
 	beginSQL  = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
-	exportSQL = "SELECT pg_catalog.pg_export_snapshot(), pg_catalog.pg_current_snapshot()"
+	exportSQL = "SELECT pg_catalog.%s(), pg_catalog.pg_current_snapshot(), (%s)"
+	// findExportFunctionSQL selects the name of the built-in pg_export_snapshot. The gateway replaces it by a volatile function
+	// in PL/pgSQL, which would export a later snapshot than the one that the other columns of exportSQL describe.
+	findExportFunctionSQL = "SELECT proname FROM pg_catalog.pg_proc WHERE oid = 3809"
 	// Each connection prepares beginSQL and exportSQL under these names.
 	beginStatement, exportStatement = "begin", "export"
 	// An import and a horizon computation both hold ProcArrayLock in share mode, and a transaction
@@ -286,8 +289,12 @@ func (p *exporterPool) openConnection(ctx context.Context) (*pgconn.PgConn, erro
 	if err != nil {
 		return nil, fmt.Errorf("connect to the store: %w", err)
 	}
+	found := conn.ExecParams(ctx, findExportFunctionSQL, nil, nil, nil, nil).Read()
+	if len(found.Rows) == 0 {
+		return conn, fmt.Errorf("find the function that exports snapshots: %w", cmp.Or(found.Err, errors.New("pg_proc lacks it")))
+	}
 	_, beginErr := conn.Prepare(ctx, beginStatement, beginSQL, nil)
-	_, exportErr := conn.Prepare(ctx, exportStatement, exportSQL+", ("+cmp.Or(p.catalogVersionQuery, "SELECT 0")+")", nil)
+	_, exportErr := conn.Prepare(ctx, exportStatement, fmt.Sprintf(exportSQL, found.Rows[0][0], cmp.Or(p.catalogVersionQuery, "SELECT 0")), nil)
 	return conn, errors.Join(beginErr, exportErr, conn.Exec(ctx, disableTimeoutsSQL).Close())
 }
 
