@@ -19,7 +19,7 @@ func TestOlderSnapshotCannotConvertToALaterType(t *testing.T) {
 		CREATE TABLE shape (id int PRIMARY KEY);
 		CREATE VIEW imported AS SELECT label::state::text FROM import; CREATE VIEW outer_view AS TABLE imported;
 		CREATE VIEW open_ticket AS SELECT id FROM ticket WHERE state = 'open'; CREATE VIEW labels AS SELECT enum_range(NULL::state)::text;
-		CREATE VIEW packed AS SELECT (ROW(id)::parcel)::text FROM import;
+		CREATE VIEW packed AS SELECT id::weight::text FROM import;
 		CREATE VIEW parsed AS SELECT record_in('(1,2)', reverse('epahs')::regtype, -1)::text;
 		CREATE FUNCTION parse_state(label text) RETURNS state LANGUAGE plpgsql AS 'BEGIN RETURN label; END';
 		CREATE FUNCTION evaluate(query text, OUT result text) LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(query) INTO result; END'`})
