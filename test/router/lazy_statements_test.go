@@ -13,6 +13,8 @@ import (
 
 const requestFixture = `
 	CREATE EXTENSION dblink;
+	CREATE ROLE reader LOGIN PASSWORD 'secret' IN ROLE pg_read_all_data;
+	CREATE SCHEMA reader;
 	CREATE FUNCTION fetch_value(sql text) RETURNS text LANGUAGE plpgsql AS 'DECLARE result text; BEGIN EXECUTE sql INTO result; RETURN result; END';`
 
 // TestRequestsOnReplicas has one connection for each replica, so each request of another client takes it over.
@@ -110,15 +112,14 @@ func testStatementSurvivesMissingTable(t *testing.T, f *fleet) {
 }
 
 func testOlderCopyIsNotShared(t *testing.T, f *fleet) {
-	f.migrate(t, "CREATE TABLE shadowed AS SELECT 100 AS value; GRANT SELECT ON shadowed TO app; CREATE SCHEMA app AUTHORIZATION app")
-	earlier, later := f.connect(t), f.connect(t)
-	earlier.prepare("read", "TABLE shadowed")
-	earlier.expectExecution("read", "100 I")
-	f.migrate(t, "CREATE TABLE app.shadowed AS SELECT 200 AS value; GRANT SELECT ON app.shadowed TO app")
+	earlier, later := f.connect(t, "user=reader"), f.connect(t, "user=reader")
+	earlier.prepare("read", "SELECT value FROM counter")
+	earlier.expectExecution("read", "0 I")
+	f.migrate(t, "CREATE TABLE reader.counter (value int PRIMARY KEY); INSERT INTO reader.counter VALUES (200)")
 	// The earlier client's transaction holds replica 0's connection, so that the later one prepares on replica 1.
 	earlier.expect("BEGIN", "T")
 	f.addRoute(t, 1)
-	later.prepare("read", "TABLE shadowed")
+	later.prepare("read", "SELECT value FROM counter")
 	earlier.expect("COMMIT", "I")
 	f.useOnly(t, 0)
 	later.expectExecution("read", "200 I")
