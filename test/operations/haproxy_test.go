@@ -130,8 +130,29 @@ func TestHAProxyBeforeRouters(t *testing.T) {
 		b.waitForServers(t, true)
 	}
 	reads.waitForMore(t, 10)
+	for _, node := range c.Routers {
+		checkCancelAfterReturn(t, c, b, node)
+	}
 	pgtest.WaitUntil(t, "the status lists the routers", func() bool { return len(c.GetReplicaStatus(t, 0).RouterURLs) == 2 })
 	expectOutput(t, []string{"status", "--admin-url", c.Relays[0].AdminURL()}, 0, c.Routers[1].ListenAddress)
+}
+
+// checkCancelAfterReturn cancels a query whose session has begun while router was down.
+func checkCancelAfterReturn(t *testing.T, c *clustertest.Cluster, b *balancer, router *cluster.Node) {
+	testsupport.RequireNoError(t, router.Stop())
+	b.waitForServers(t, false)
+	conn, store := clustertest.Connect(t, b.dsn).PgConn(), c.ConnectStore(t, 0)
+	result := conn.Exec(t.Context(), "SELECT pg_sleep(170)")
+	pgtest.WaitUntil(t, "the query is running", func() bool {
+		return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
+	})
+	testsupport.RequireNoError(t, router.Start())
+	c.AwaitReady(t)
+	b.waitForServers(t, true)
+	testsupport.RequireNoError(t, conn.CancelRequest(t.Context()))
+	if err := result.Close(); pgtest.GetSQLState(err) != "57014" {
+		t.Errorf("after the return of %s, the canceled query returned %v", router.Name, err)
+	}
 }
 
 // pausableLink forwards TCP connections, except while gate is locked.

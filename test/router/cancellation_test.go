@@ -214,3 +214,20 @@ func testTransactionSurvivesShutdownOfStore(t *testing.T, f *fleet) {
 	f.waitForRoute(t, 0, admin.RouteServing)
 	c.expect("SELECT count(*) FROM item", "1000 T")
 }
+
+func testRaisedDeadlockReachesTheClient(t *testing.T, f *fleet) {
+	f.connect(t).expect("DO 'BEGIN RAISE deadlock_detected; END'", "!40P01 I")
+}
+
+func testReadIsNotBlamedForStoppedStore(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.sendQuery("SELECT " + f.sleepOn(0))
+	f.waitUntilSleeping(t, 0, c)
+	f.addRoute(t, 1)
+	testsupport.RequireNoError(t, syscall.Kill(f.GetReplicaStatus(t, 0).StorePID, syscall.SIGQUIT))
+	c.expectResponse("the read", "t I")
+	if count := f.countFaults(t, "store_lost", "replay"); count != 0 {
+		t.Errorf("the router has counted %d crashes against the read", count)
+	}
+	f.AwaitReady(t)
+}

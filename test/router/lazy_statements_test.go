@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const requestFixture = `
@@ -36,6 +37,8 @@ func TestRequestsOnReplicas(t *testing.T) {
 		namedTest{"refusal after Flush", testRefusalAfterFlushIsRetried},
 		namedTest{"dblink", testComputedLinkRunsOnce},
 		namedTest{"snapshot", testSnapshotNamesItsStore},
+		namedTest{"raised deadlock", testRaisedDeadlockReachesTheClient},
+		namedTest{"stopped store", testReadIsNotBlamedForStoppedStore},
 		namedTest{"shutdown of a store", testTransactionSurvivesShutdownOfStore})
 }
 
@@ -196,4 +199,12 @@ func testCodeReplacesStatement(t *testing.T, f *fleet) {
 	}
 	c.expect("DO 'BEGIN DEALLOCATE replaced; END'", "I")
 	c.expect("EXECUTE replaced", "!26000 I")
+
+	c.expect(onReplica, "t I")
+	c.prepare("replaced", "SELECT 3")
+	var checkErr error
+	if response := c.query("BEGIN; SELECT run_prepared(); COMMIT"); response != "3 I" {
+		checkErr = fmt.Errorf("got %s", response)
+	}
+	testsupport.ExpectKnownIssue(t, "A function on the primary can miss a driver's prepared statement", "!26000", checkErr)
 }
