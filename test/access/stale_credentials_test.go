@@ -22,7 +22,7 @@ func TestHostRulesFollowAReloadThatRejectsTheSettings(t *testing.T) {
 	})
 	rules, err := os.ReadFile(filepath.Join(c.Primary.DataDirectory(), "pg_hba.conf"))
 	testsupport.RequireNoError(t, err)
-	c.writePrimaryFile("postgresql.auto.conf", "log_min_duration_statment = 500\n")
+	c.writePrimaryFile("postgresql.auto.conf", "unknown_parameter = 500\n")
 	c.writePrimaryFile("pg_hba.conf", "host all alice all reject\n"+string(rules))
 	c.exec("SELECT pg_reload_conf()")
 	c.waitForBoth(alice, "SELECT 1", rejected)
