@@ -148,6 +148,9 @@ func (r *reconciler) changeIndexRole(ctx context.Context, table *object, index s
 			return cmp.Or(r.excludeReaders(ctx, table), r.discardIndex(ctx, change.TableID(table.OID), index.OID))
 		}
 	}
+	if isKey && !index.IsUnique { // Apply compares keys with the operators and collations of this index.
+		r.touchTable(table.OID).isAltered = true
+	}
 	return r.setIndexRole(ctx, index.OID, isKey, constraint)
 }
 

@@ -47,7 +47,7 @@ type tableDefinition struct {
 	probes     indexProbes
 }
 
-// column is a row of listColumnsSQL.
+// column is a row of listColumnsSQL, which has one for each occurrence of a column in the unique index.
 type column struct {
 	TableOID         uint32
 	Name, QuotedName string
@@ -72,6 +72,8 @@ type column struct {
 	// Collation is the COLLATE clause of the unique index, or else of the column. It is empty if the type has no collation.
 	Collation string
 	keyComparison
+	// repetitions are the column's later occurrences in the unique index, each with its own Collation and keyComparison.
+	repetitions []column
 }
 
 var listColumnsSQL = `
@@ -81,7 +83,8 @@ SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_t
 	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
 	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),
 	coalesce(key.operators, '{<,<=,=,>=,>}'), coalesce(key.n, 0), coalesce(key.options, 0),
-	coalesce('::' || format_type(coalesce(key.input_type, CASE nested.kinds[1] WHEN 'e' THEN nested.types[1] END), -1), '')
+	coalesce('::' || format_type(coalesce(key.input_type, CASE nested.kinds[1] WHEN 'e' THEN nested.types[1] END), -1), ''),
+	coalesce(key.has_other_equality, false)
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
 CROSS JOIN LATERAL (SELECT ` + storedvalue.TypeCondition + ` OFFSET 0) s(is_stored)
@@ -101,12 +104,15 @@ LEFT JOIN pg_type element ON element.oid =
 LEFT JOIN LATERAL (
 	SELECT n, i.indcollation[n] AS collation_oid, i.indoption[n] AS options, (SELECT oid FROM pg_type WHERE oid = class.opcintype AND typtype <> 'p') AS input_type,
 		ARRAY(SELECT (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator WHERE oid = amopopr) FROM pg_amop
-			WHERE amopfamily = class.opcfamily AND amoplefttype = class.opcintype AND amoprighttype = class.opcintype ORDER BY amopstrategy) AS operators
-	FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
+			WHERE amopfamily = class.opcfamily AND amoplefttype = class.opcintype AND amoprighttype = class.opcintype ORDER BY amopstrategy) AS operators,
+		i.indclass[n] >= 16384 OR class.opcintype <> CASE nested.types[1] WHEN 'varchar'::regtype THEN 'text'::regtype ELSE nested.types[1] END AS has_other_equality
+	FROM (SELECT * FROM pg_index WHERE indrelid = a.attrelid AND indisunique AND indimmediate AND a.attnum = ANY (indkey[0:indnkeyatts - 1])
+		ORDER BY indisreplident DESC, indisprimary DESC LIMIT 1) i
+	CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
 	CROSS JOIN LATERAL (SELECT opcfamily, opcintype FROM pg_opclass WHERE oid = i.indclass[n] OFFSET 0) class
-	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indimmediate AND i.indkey[n] = a.attnum
-	ORDER BY i.indisreplident DESC, i.indisprimary DESC, n LIMIT 1) key ON true
-WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
+	WHERE i.indkey[n] = a.attnum) key ON true
+WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped
+ORDER BY a.attrelid, a.attnum, key.n`
 
 // createArrayDomainSQL tolerates that the session of a table copy, or of apply, creates the same domain first.
 const createArrayDomainSQL = "BEGIN CREATE DOMAIN slipstream.array_%d AS %s; EXCEPTION WHEN unique_violation OR duplicate_object THEN END"
@@ -243,6 +249,11 @@ func (s *session) loadColumns(ctx context.Context, tables []tablestate.Table) (m
 	}
 	byTable, missingDomains := map[uint32][]column{}, map[uint32]string{}
 	for _, listed := range columns {
+		if earlier := byTable[listed.TableOID]; len(earlier) > 0 && earlier[len(earlier)-1].Name == listed.Name {
+			first := &earlier[len(earlier)-1]
+			first.repetitions = append(first.repetitions, listed)
+			continue
+		}
 		byTable[listed.TableOID] = append(byTable[listed.TableOID], listed)
 		if listed.ElementType == 0 {
 			missingDomains[listed.Type] = listed.TypeName
@@ -298,7 +309,7 @@ func (d *tableDefinition) isCurrent(table tablestate.Table) bool {
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
 	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, Revision: d.revision, ColumnCount: len(d.columns), Definition: d}
 	for _, index := range d.key {
-		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
+		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getKeyHashing()})
 	}
 	return table
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/apply/rowset"
 )
 
 // These are the indexes of keyComparison.Operators.
@@ -33,6 +35,19 @@ type keyComparison struct {
 	IndexPosition, IndexOptions int
 	// Cast converts an operand to the type of Operators. It is empty if they accept a domain: those of enums do not.
 	Cast string
+	// HasOtherEquality is set unless Operators are the built-in ones of the column's base type. bpchar_ops on varchar ignores trailing spaces.
+	HasOtherEquality bool
+}
+
+// listOccurrences returns the column once for each of its positions in the unique index. Two keys are equal only if all of those are.
+func (c column) listOccurrences() []column { return append([]column{c}, c.repetitions...) }
+
+// getKeyHashing returns a hashing that is the same for all values that the unique index considers equal.
+func (c column) getKeyHashing() rowset.Hashing {
+	if c.HasOtherEquality {
+		return rowset.HashNone
+	}
+	return c.getHashing()
 }
 
 // formatComparison returns a condition for the unique index. value is the result of addColumn.
@@ -72,16 +87,18 @@ func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statement
 		return d.addKeyRangeCondition(built)
 	}
 	isFilter := variant.lookup == byKeyScan || variant.lookup == byAddress
-	if !isFilter && (len(d.key) > 1 || variant.isKeyAmbiguous) {
+	if !isFilter && (len(d.key) > 1 || len(d.columns[d.key[0]].repetitions) > 0 || variant.isKeyAmbiguous) {
 		return d.addCompositeKeyCondition(built, variant)
 	}
-	conditions := make([]string, len(d.key))
+	var conditions []string
 	for valueIndex, columnIndex := range d.key {
-		key := d.columns[columnIndex]
-		if value := built.addColumn(key, valueIndex); isFilter {
-			conditions[valueIndex] = key.formatComparison("target", equalStrategy, value)
-		} else {
-			conditions[valueIndex] = key.formatArrayEquality("target", value)
+		value := built.addColumn(d.columns[columnIndex], valueIndex)
+		for _, key := range d.columns[columnIndex].listOccurrences() {
+			if isFilter {
+				conditions = append(conditions, key.formatComparison("target", equalStrategy, value))
+			} else {
+				conditions = append(conditions, key.formatArrayEquality("target", value))
+			}
 		}
 	}
 	return strings.Join(conditions, " AND ")
@@ -94,13 +111,15 @@ func (d *tableDefinition) addCompositeKeyCondition(built *rowStatement, variant 
 	var conditions, order []string
 	var keys []column
 	for valueIndex, columnIndex := range d.key {
-		key := d.columns[columnIndex]
-		if value := built.addColumn(key, valueIndex); key.IndexPosition == 0 || variant.allowsLaterArrayKeys {
-			conditions = append(conditions, key.formatArrayEquality("candidate", value))
-		} else {
-			conditions = append(conditions, key.formatComparison("candidate", greaterOrEqualStrategy, value), key.formatComparison("candidate", lessOrEqualStrategy, value))
+		value := built.addColumn(d.columns[columnIndex], valueIndex)
+		for _, key := range d.columns[columnIndex].listOccurrences() {
+			if key.IndexPosition == 0 || variant.allowsLaterArrayKeys {
+				conditions = append(conditions, key.formatArrayEquality("candidate", value))
+			} else {
+				conditions = append(conditions, key.formatComparison("candidate", greaterOrEqualStrategy, value), key.formatComparison("candidate", lessOrEqualStrategy, value))
+			}
+			keys = append(keys, key)
 		}
-		keys = append(keys, key)
 	}
 	slices.SortFunc(keys, func(a, b column) int { return a.IndexPosition - b.IndexPosition })
 	for _, key := range keys {
