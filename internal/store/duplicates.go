@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/zeebo/xxh3"
 
 	"slipstream/internal/apply/rowset"
@@ -138,16 +137,7 @@ func (d *tableDefinition) formatDuplicateSearch(columns, values []string) string
 		d.name, condition, d.formatDuplicateCondition(columns, values))
 }
 
-// formatDuplicateCondition holds for an unlocked row that equals values. It leaves rows that agree only in an inexact text to buildKeylessDelete.
+// formatDuplicateCondition holds for an unlocked row that equals values.
 func (d *tableDefinition) formatDuplicateCondition(columns, values []string) string {
-	stored, searched := d.normalizeValues(columns), d.normalizeValues(values)
-	for index, listed := range d.columns {
-		switch listed.InnerType {
-		case pgtype.XMLOID:
-			stored[index], searched[index] = columns[index], values[index]
-		case tsqueryOID:
-			stored[index], searched[index] = "record_send(ROW("+columns[index]+"))", "record_send(ROW("+values[index]+"))"
-		}
-	}
-	return isUnlockedSQL + " AND " + formatImageEquality(stored, searched)
+	return isUnlockedSQL + " AND " + formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values))
 }

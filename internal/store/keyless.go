@@ -24,8 +24,7 @@ func (c column) hasPlainType() bool {
 		slices.Contains([]uint32{pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
 }
 
-// hasInexactText reports whether a value changes if it reaches the store as text, as a default does. The output
-// function of xml drops a declaration, also for pgoutput, and that of tsquery drops parentheses.
+// hasInexactText reports whether two values can have one text. The output function of xml drops a declaration, and that of tsquery parentheses.
 func (c column) hasInexactText() bool {
 	return c.InnerType == pgtype.XMLOID || c.InnerType == tsqueryOID
 }
@@ -49,32 +48,28 @@ func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !
 // equate different values. Among identical rows it prefers one that no other transaction has
 // deleted, and then the newest, which is the transaction's own if it has one. That only avoids lock
 // conflicts, so it need not hold among more than maxSurplusCandidates.
+//
+// It never takes a row that is only similar: a worker that runs ahead of a commit, or follows a segment, may not see the identical one yet.
 func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addCollatedColumns(built)
 	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
 	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
-	if exact := formatImageEquality(columns, values); exact != condition {
-		order = exact + " DESC, " + order
-	}
 	if len(d.hashedColumns) < len(d.columns) {
 		condition = d.formatSharedScan(columns, values, built.formatSource()) + " AND " + condition
 	} else {
 		condition = d.formatRowIndexCondition(columns, d.listRowIndexTerms(values)) + " AND " + condition
 	}
 	source := built.formatSource()
-	if slices.ContainsFunc(d.columns, column.canHoldArray) && !slices.ContainsFunc(d.columns, column.hasInexactText) {
+	if slices.ContainsFunc(d.columns, column.canHoldArray) {
 		// Rows that differ only in an array's flag for NULLs are one row here. Each of them then chooses the candidates for all.
 		source = fmt.Sprintf("(SELECT *, sum(%s) OVER (PARTITION BY sha256(record_send(ROW(%s))))::bigint AS total FROM %s) AS source",
 			count, strings.Join(d.listComparableValues(values), ", "), source)
 		count = "source.total"
 	}
 	addresses := fmt.Sprintf("SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s", d.name, condition)
-	if !slices.ContainsFunc(d.columns, column.hasInexactText) { // Otherwise the order also chooses between different values.
-		addresses = fmt.Sprintf("%s AND candidate.xmax = '0' UNION ALL %[1]s AND candidate.xmax <> '0' LIMIT %s + %d",
-			addresses, count, maxSurplusCandidates)
-	}
-	addresses = "ARRAY(" + addresses + ")"
+	// xmax can change between the two scans, so the second has no condition on it. The limit allows for the rows that it repeats.
+	addresses = fmt.Sprintf("ARRAY(%s AND candidate.xmax = '0' UNION ALL %[1]s LIMIT 2 * %s + %d)", addresses, count, maxSurplusCandidates)
 	if len(d.digestedColumns) > 0 && d.countIndexedColumns() == len(d.columns) { // The shared scan runs only if the digest finds too few.
 		addresses = fmt.Sprintf("coalesce((SELECT array_agg(ctid) FROM (%s LIMIT %s + %d) AS found HAVING count(*) >= %[2]s), %[4]s)",
 			d.formatDuplicateSearch(columns, values), count, maxSurplusCandidates, addresses)
@@ -125,9 +120,12 @@ func formatImageEquality(left, right []string) string {
 func (d *tableDefinition) normalizeValues(expressions []string) []string {
 	normalized := slices.Clone(expressions)
 	for index, listed := range d.columns {
-		if listed.hasInexactText() {
-			normalized[index] = "ROW(" + expressions[index] + ")::text"
-		} else if listed.IsBinary && !listed.hasPlainType() {
+		switch {
+		case listed.InnerType == pgtype.XMLOID && listed.canHoldArray():
+			normalized[index] = expressions[index] + "::text[]"
+		case listed.InnerType == pgtype.XMLOID: // Unlike its send function, the cast keeps the declaration.
+			normalized[index] = expressions[index] + "::text"
+		case listed.IsBinary && !listed.hasPlainType():
 			normalized[index] = "record_send(ROW(" + expressions[index] + "))"
 		}
 	}

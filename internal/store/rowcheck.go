@@ -85,11 +85,12 @@ func (s *session) verifyRows(ctx context.Context, pending []*unverifiedRows) err
 }
 
 // buildInputStatement takes the unchanged values from the rows that the operation is about to update.
+// It locks them, because a worker can run ahead of a commit that changes those values.
 func (d *tableDefinition) buildInputStatement(built *rowStatement, key statementKey) {
 	check := d.rowCheck
 	var join string
 	if key.unchanged != "" {
-		join = fmt.Sprintf(", ONLY %s AS target WHERE %s", d.name, d.addKeyCondition(built, key))
+		join = fmt.Sprintf(", ONLY %s AS target WHERE %s FOR NO KEY UPDATE OF target", d.name, d.addKeyCondition(built, key))
 	}
 	var values []string
 	for index, input := range d.columns {
