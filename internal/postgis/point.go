@@ -21,7 +21,6 @@ const (
 
 	// A stored point begins with its type and its count of coordinate tuples.
 	storedPointHeader = "\x01\x00\x00\x00\x01\x00\x00\x00"
-	storedEmptyPoint  = "\x01\x00\x00\x00\x00\x00\x00\x00"
 )
 
 // HasAmbiguousPoint reports whether sent, which has values in the binary format, can contain a point that is empty or has NaN coordinates.
@@ -52,16 +51,6 @@ func HasStoredNaNPoint(stored []byte, includesNested bool) bool {
 		}
 	}
 	return false
-}
-
-// CountStoredEmptyPoints returns the number of values in the heap tuples in stored that are POINT EMPTY. PostgreSQL never compresses so short a value.
-func CountStoredEmptyPoints(stored []byte) (count int) {
-	for before := range findOccurrences(stored, storedEmptyPoint) {
-		if endsWithValueHeader(before, 0) {
-			count++
-		}
-	}
-	return count
 }
 
 // endsWithValueHeader reports whether data ends with the header of a stored point that has coordinateCount coordinates:

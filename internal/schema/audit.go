@@ -128,7 +128,7 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *descrip
 		o.dirty, o.writer = true, r.payload.XID
 	}
 	if storage := row.Copied["storage"]; storage != nil {
-		if err := r.checkStorage(o, storage); err != nil {
+		if err := cmp.Or(r.checkClearedMissingValue(ctx, o, storage), r.checkStorage(o, storage)); err != nil {
 			return err
 		}
 	}

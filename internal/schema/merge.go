@@ -168,7 +168,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error
 			return err
 		}
 	}
-	if err := r.omitUncomparedConstants(ctx, o, e); err != nil {
+	if err := cmp.Or(r.checkClearedMissingValue(ctx, o, e.Definition["storage"]), r.omitUncomparedConstants(ctx, o, e)); err != nil {
 		return err
 	}
 	merged := e.Merged

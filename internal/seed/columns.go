@@ -20,6 +20,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, tar
 	if target.Revision != table.Revision {
 		return scan.ErrTableChanged
 	}
+	task.table.mayHaveLossyValue.Store(table.HasLossyType)
 	// A failure outside a transaction leaves temporary tables.
 	if _, err := store.Exec(ctx, "DISCARD TEMP"); err != nil {
 		return err

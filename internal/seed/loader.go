@@ -92,6 +92,8 @@ type tableLoad struct {
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint and mayHaveSolid are set once a copied row can have a value for which scan.Reader's HasNaNPoint or HasSolid holds.
 	mayHaveNaNPoint, mayHaveSolid atomic.Bool
+	// mayHaveLossyValue is set once a copied row can have a value with a typemod.Loss.
+	mayHaveLossyValue atomic.Bool
 	// hasViolatedModifier is set after errViolatedModifier.
 	hasViolatedModifier atomic.Bool
 	// valueRefusal is set by searchChangedValues.
@@ -642,8 +644,12 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	if err != nil {
 		return 0, err
 	}
+	lossDetector, err := target.newLossDetector(ctx, table, isBinary)
+	if err != nil {
+		return 0, err
+	}
 	hasher := l.newFieldHasher(table, isBinary)
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher, detector)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, hasher, detector, lossDetector)
 	if detector.isFound && !errors.Is(err, scan.ErrTableChanged) {
 		return 0, errViolatedModifier
 	} else if err == nil {

@@ -24,7 +24,9 @@ type columnModifier struct {
 func (s *session) loadModifiers(ctx context.Context, columns map[uint32][]column) (map[uint32][]typemod.Modifier, error) {
 	var oids []uint32
 	for oid, listed := range columns {
-		if slices.ContainsFunc(listed, func(candidate column) bool { return typemod.MayHaveModifier(candidate.InnerType) }) {
+		if slices.ContainsFunc(listed, func(candidate column) bool {
+			return typemod.MayHaveModifier(candidate.InnerType) || candidate.canHoldArray()
+		}) {
 			oids = append(oids, oid)
 		}
 	}
@@ -81,29 +83,44 @@ func (d *tableDefinition) addAssignedColumns(built *rowStatement) []string {
 }
 
 // checkModifiers precedes the statements for operations. It rejects a row with a value that the store cannot write unconverted.
-// The copy that follows refuses the table while the primary has it.
+// The copy that follows transfers the value's stored bytes, or refuses the table while the primary has it.
 func checkModifiers(operations []rowset.Operation) error {
 	pooled := valuesPool.Get().(*[]change.Value)
 	defer valuesPool.Put(pooled)
 	defer func() { clear(*pooled) }()
 	for _, operation := range operations {
 		definition := operation.Table.Definition.(*tableDefinition)
-		if len(definition.modifiers) == 0 || operation.Kind == rowset.Delete {
+		if len(definition.modifiers) == 0 {
 			continue
 		}
 		for _, row := range operation.Rows {
 			*pooled, _ = row.Values.Split((*pooled)[:0]) // The builder has validated the tuple.
 			for index := range definition.modifiers {
-				switch modifier := &definition.modifiers[index]; {
-				case modifier.isViolated.Load() || !modifier.Converts((*pooled)[modifier.index]):
-				case modifier.ColumnType != "":
-					definition.recordViolation(modifier)
-				default:
-					return &rowset.TableError{Table: definition.id, Err: schema.NewRejectedRowError(definition.id,
-						fmt.Errorf("a value of column %q of table %s violates its type modifier", modifier.Column, definition.name))}
+				if err := definition.checkModifier(&definition.modifiers[index], operation.Kind, row.Key, *pooled); err != nil {
+					return &rowset.TableError{Table: definition.id, Err: schema.NewRejectedRowError(definition.id, err)}
 				}
 			}
 		}
+	}
+	return nil
+}
+
+// checkModifier takes the key and the values of one row. Those that identify a row count for a typemod.Loss too: once received, they identify another row.
+func (d *tableDefinition) checkModifier(modifier *columnModifier, kind rowset.Kind, key change.Tuple, values []change.Value) error {
+	isCompared := kind != rowset.Delete || modifier.Loss != "" && len(d.key) == 0
+	isConverted := isCompared && !modifier.isViolated.Load() && modifier.Converts(values[modifier.index])
+	if keyIndex := slices.Index(d.key, modifier.index); keyIndex >= 0 && modifier.Loss != "" && len(key) > 0 {
+		keyValues, _ := key.Split(nil)
+		isConverted = isConverted || modifier.Converts(keyValues[keyIndex])
+	}
+	switch {
+	case !isConverted:
+	case modifier.Loss != "":
+		return fmt.Errorf("column %q of table %s has %s, which PostgreSQL receives as another value", modifier.Column, d.name, modifier.Loss)
+	case modifier.ColumnType != "":
+		d.recordViolation(modifier)
+	default:
+		return fmt.Errorf("a value of column %q of table %s violates its type modifier", modifier.Column, d.name)
 	}
 	return nil
 }

@@ -28,6 +28,9 @@ func (s ColumnStorage) IsConvertedSince(stored ColumnStorage) bool {
 	return s.IsRebuilt && s.File != stored.File && s.IsOtherVersion(stored) && !keepsParts && !s.isClearedByCluster(stored)
 }
 
+// HasMissingValue returns atthasmissing.
+func (s ColumnStorage) HasMissingValue() bool { return strings.HasPrefix(s.OtherFields, "t ") }
+
 // IsOtherVersion reports whether s and stored describe different versions of the row.
 func (s ColumnStorage) IsOtherVersion(stored ColumnStorage) bool {
 	return s.Xmin != stored.Xmin || s.Address != "" && stored.Address != "" && s.Address != stored.Address

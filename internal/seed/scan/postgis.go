@@ -19,20 +19,22 @@ WITH RECURSIVE part(type_oid, expression) AS (
         UNION ALL SELECT rngtypid, format('unnest(%s)', expression) FROM pg_range WHERE rngmultitypid = t.oid
         UNION ALL SELECT rngsubtype, format('unnest(ARRAY[lower(%1$s), upper(%1$s)])', expression) FROM pg_range WHERE rngtypid = t.oid) inner_part)`
 
-// shapeConditionSQL returns the condition that a row of table $1 has a PostGIS value in its columns $2, at any depth of their types,
+// shapeConditionSQL returns the condition that a row of table $1 has a value of the PostGIS types $5 in its columns $2, at any depth of their types,
 // whose text matches $3 and for which $4 holds. It is NULL if they hold no geometry. In $4, the value is shape and its schema is %1$s.
 const shapeConditionSQL = columnPartsSQL + `
 SELECT string_agg(format('EXISTS (SELECT FROM (SELECT CAST(%s AS %s.%I) OFFSET 0) nested(shape)
         WHERE CASE WHEN concat(shape) COLLATE "C" ~ %L THEN %s END)',
     expression, typnamespace::regnamespace, typname, $3::text, format($4, typnamespace::regnamespace)), ' OR ')
 FROM part JOIN pg_type t ON t.oid = type_oid
-WHERE typname IN ('geometry', 'geography') AND EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+WHERE typname = ANY ($5::text[]) AND EXISTS (SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
     WHERE classid = t.tableoid AND objid = t.oid AND deptype = 'e' AND extname = 'postgis')`
+
+var shapeTypeNames = []string{"geometry", "geography"}
 
 // HasNaNPoint reports whether a row in blocks has a PostGIS point with NaN coordinates, which a store would take for POINT EMPTY.
 func (r *Reader) HasNaNPoint(ctx context.Context, table *Table, blocks BlockRange) (bool, error) {
 	const condition = `%1$s.st_astext(shape) COLLATE "C" ~* 'nan -?nan'`
-	return r.hasMatchingRow(ctx, table, blocks, shapeConditionSQL, postgis.AmbiguousPointPattern, condition)
+	return r.hasMatchingRow(ctx, table, blocks, shapeConditionSQL, postgis.AmbiguousPointPattern, condition, shapeTypeNames)
 }
 
 // HasSolid reports whether a row in blocks has a PostGIS solid, which a store would take for its surface.
@@ -40,7 +42,7 @@ func (r *Reader) HasSolid(ctx context.Context, table *Table, blocks BlockRange) 
 	// Only SFCGAL has a function for the flag. It takes 8 bytes in the present stored format, which postgis_noop writes.
 	const condition = `%1$s.st_memsize(%1$s.postgis_dropbbox(%1$s.postgis_noop(shape::%1$s.geometry)))
 		> %1$s.st_memsize(%1$s.postgis_dropbbox(shape::%1$s.geometry::bytea::%1$s.geometry))`
-	return r.hasMatchingRow(ctx, table, blocks, shapeConditionSQL, postgis.PossibleSolidPattern, condition)
+	return r.hasMatchingRow(ctx, table, blocks, shapeConditionSQL, postgis.PossibleSolidPattern, condition, shapeTypeNames)
 }
 
 // hasMatchingRow reports whether a row in blocks has the condition that a query on columnPartsSQL returns. Its arguments begin at $3.

@@ -50,6 +50,8 @@ type Table struct {
 	HasModifier []bool
 	// NeedsReadBack is set for those whose values a modifier can change undetected: all but the columns of a type with typemod.IsDetectable.
 	NeedsReadBack []bool
+	// HasLossyType is set if one of Columns holds an array or a geography: see typemod.Loss.
+	HasLossyType bool
 	// StoredLengths has the length of the type of each of Columns that FormatValue reads as package storedvalue defines, and else 0.
 	StoredLengths []int16
 	// GeneratedColumns are the quoted names of the stored generated columns.
@@ -108,7 +110,7 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 var describeSQL = `
 SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.type_names, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
     columns.has_modifier,
-    columns.stored_lengths, coalesce(columns.has_jsonpath, false),
+    columns.stored_lengths, coalesce(columns.has_jsonpath, false), coalesce(columns.has_lossy_type, false),
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
@@ -123,7 +125,7 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
     ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text,
         array_agg(a.atttypmod >= 0 OR has_inner_modifier ORDER BY ordinal) AS has_modifier,
         array_agg((SELECT CASE WHEN ` + storedvalue.TypeCondition + ` THEN typlen ELSE 0::int2 END
-            FROM pg_type t WHERE t.oid = a.atttypid) ORDER BY ordinal) AS stored_lengths, bool_or(is_jsonpath) AS has_jsonpath
+            FROM pg_type t WHERE t.oid = a.atttypid) ORDER BY ordinal) AS stored_lengths, bool_or(is_jsonpath) AS has_jsonpath, bool_or(is_lossy) AS has_lossy_type
     FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name, LATERAL (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
@@ -136,8 +138,9 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
             bool_or(oid = ANY ('{tsquery,float4,float8}'::regtype[]::oid[])), -- A box has elements of float8.
             bool_or((SELECT typtypmod >= 0 OR typrelid <> 0 AND (SELECT max(atttypmod) >= 0 FROM pg_attribute WHERE attrelid = typrelid) IS TRUE
                 FROM pg_type t WHERE t.oid = contained.oid)),
-            bool_or(oid = 'jsonpath'::regtype)
-        FROM contained) formats(is_binary, is_inexact, has_inner_modifier, is_jsonpath)
+            bool_or(oid = 'jsonpath'::regtype),
+            bool_or((SELECT t.typsend = 'array_send'::regproc OR t.typname = 'geography' FROM pg_type t WHERE t.oid = contained.oid))
+        FROM contained) formats(is_binary, is_inexact, has_inner_modifier, is_jsonpath, is_lossy)
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
@@ -167,7 +170,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.ColumnTypeNames,
 			&described.baseTypes, &described.HasBinaryFormat,
-			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath,
+			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath, &described.HasLossyType,
 			&described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.HasOtherColumns, &described.hasExpressions); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,9 +13,6 @@ import (
 	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/xlog"
 )
-
-// maxUncompressedRowBytes is half of the stored size from which PostgreSQL compresses a row's values.
-const maxUncompressedRowBytes = 1000
 
 // readWALSQL returns up to 64 KiB of the flushed WAL from position $1 on, within one segment. The slot retains that segment.
 const readWALSQL = `
@@ -41,21 +39,19 @@ type copyRequest struct {
 
 // ambiguousValues describes the values of a row that pgoutput sends like other ones.
 type ambiguousValues struct {
-	// singlePointCount and nestedPointCount count the values with a PostGIS point that is empty or has NaN coordinates.
-	singlePointCount, nestedPointCount int
-	hasPossibleSolid                   bool
-	paths                              []string
+	// shapes are the values with a possible solid, or with a PostGIS point that is empty or has NaN coordinates.
+	shapes                                     []change.Value
+	hasPoint, hasNestedPoint, hasPossibleSolid bool
+	paths                                      []string
 }
 
 func (a *ambiguousValues) addValue(value change.Value) {
-	switch {
-	case !postgis.HasAmbiguousPoint(value):
-	case postgis.IsSinglePoint(value.Data()):
-		a.singlePointCount++
-	default:
-		a.nestedPointCount++
+	hasPoint, hasPossibleSolid := postgis.HasAmbiguousPoint(value), postgis.HasPossibleSolid(value)
+	if hasPoint || hasPossibleSolid {
+		a.shapes = append(a.shapes, value)
 	}
-	a.hasPossibleSolid = a.hasPossibleSolid || postgis.HasPossibleSolid(value)
+	a.hasPoint, a.hasPossibleSolid = a.hasPoint || hasPoint, a.hasPossibleSolid || hasPossibleSolid
+	a.hasNestedPoint = a.hasNestedPoint || hasPoint && !postgis.IsSinglePoint(value.Data())
 	a.paths = appendAmbiguousPaths(a.paths, value)
 }
 
@@ -63,8 +59,7 @@ func (a *ambiguousValues) addValue(value change.Value) {
 // a solid, and a jsonpath that has lost parentheses. The row is inexact if its WAL record has such a point. Unless the record shows
 // that every value is exact, the table is copied, and the copy examines its values on the primary.
 func (d *decoder) checkAmbiguousValues(table *relation, sub uint32) (err error) {
-	request := copyRequest{table.id, sub}
-	if len(table.ambiguousColumns) == 0 || d.row.Op == change.OpDelete || d.copyRequests[request] {
+	if len(table.ambiguousColumns) == 0 || d.row.Op == change.OpDelete || d.copyRequests[copyRequest{table.id, sub}] {
 		return nil
 	}
 	if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
@@ -74,21 +69,18 @@ func (d *decoder) checkAmbiguousValues(table *relation, sub uint32) (err error) 
 	for _, index := range table.ambiguousColumns {
 		found.addValue(d.values[index])
 	}
-	pointCount := found.singlePointCount + found.nestedPointCount
-	if pointCount == 0 && !found.hasPossibleSolid && len(found.paths) == 0 {
+	if len(found.shapes) == 0 && len(found.paths) == 0 {
 		return nil
 	}
 	stored, err := d.checker.readStoredRows(d.messageLSN)
 	if err != nil {
 		return err
 	}
-	if pointCount > 0 && postgis.HasStoredNaNPoint(stored, found.nestedPointCount > 0) {
+	if found.hasPoint && postgis.HasStoredNaNPoint(stored, found.hasNestedPoint) {
 		d.row.Layout = change.InexactLayout
 		return nil
 	}
-	isUncompressed := len(d.row.New) <= maxUncompressedRowBytes
-	isExact := stored != nil && postgis.CountStoredEmptyPoints(stored) >= found.singlePointCount &&
-		(found.nestedPointCount == 0 || isUncompressed) && (!found.hasPossibleSolid || isUncompressed && !postgis.HasStoredSolid(stored))
+	isExact := stored != nil && (!found.hasPossibleSolid || !postgis.HasStoredSolid(stored)) && d.storedShapes.consumeShapes(d.messageLSN, stored, found.shapes)
 	if len(found.paths) > 0 {
 		// In a record of several rows, a stored path can be that of another row.
 		isExact, d.pathLSN = isExact && d.pathLSN != d.messageLSN && hasStoredPaths(stored, found.paths), d.messageLSN
@@ -96,8 +88,27 @@ func (d *decoder) checkAmbiguousValues(table *relation, sub uint32) (err error) 
 	if isExact {
 		return nil
 	}
+	return d.requestCopy(table, sub)
+}
+
+func (d *decoder) requestCopy(table *relation, sub uint32) error {
+	request := copyRequest{table.id, sub}
+	if d.copyRequests[request] {
+		return nil
+	}
 	d.copyRequests[request] = true
 	return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: description.EncodeCopyRequest(table.id)})
+}
+
+// hasXMLValue takes a row of table, or an empty tuple.
+func (d *decoder) hasXMLValue(table *relation, tuple change.Tuple) (_ bool, err error) {
+	if len(table.xmlColumns) == 0 || len(tuple) == 0 {
+		return false, nil
+	}
+	if d.values, err = tuple.Split(d.values[:0]); err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(table.xmlColumns, func(index int) bool { return !d.values[index].IsNull() && !d.values[index].IsUnchanged() }), nil
 }
 
 // readStoredRows implements primaryInspector.

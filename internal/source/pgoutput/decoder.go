@@ -1,6 +1,7 @@
 package pgoutput
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type decoder struct {
 	rowXID uint32
 	// pathLSN is that of the latest row with an ambiguous jsonpath.
 	pathLSN change.Position
+	// storedShapes belong to the record of the latest row with an ambiguous PostGIS value.
+	storedShapes storedShapes
 	// rollbackLSN is that of the latest abort of a subtransaction.
 	rollbackLSN change.Position
 	// impacts is stream.impacts for the transaction between Begin and Commit.
@@ -81,7 +84,7 @@ type decoder struct {
 	relationSequence uint64
 	xmlTypes         xmlTypeSet
 
-	// copyRequests has those of checkPoints since the latest commit.
+	// copyRequests has those of requestCopy since the latest commit.
 	copyRequests map[copyRequest]bool
 
 	messageLSN change.Position
@@ -328,13 +331,18 @@ func (d *decoder) readRow(op change.Op, input *cursor, table *relation) (err err
 }
 
 // addUserRow adds d.row. xml_send replaces a value's declaration, so a row with a new xml value is inexact.
-func (d *decoder) addUserRow(table *relation, sub uint32) (err error) {
-	if len(table.xmlColumns) > 0 && d.row.Op != change.OpDelete {
-		if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
+// An old one cannot tell two rows of a keyless table apart, so that table is copied.
+func (d *decoder) addUserRow(table *relation, sub uint32) error {
+	hasNewXML, newErr := d.hasXMLValue(table, d.row.New)
+	hasOldXML, oldErr := d.hasXMLValue(table, d.row.Old)
+	switch err := cmp.Or(newErr, oldErr); {
+	case err != nil:
+		return err
+	case hasNewXML:
+		d.row.Layout = change.InexactLayout
+	case hasOldXML:
+		if err := d.requestCopy(table, sub); err != nil {
 			return err
-		}
-		if slices.ContainsFunc(table.xmlColumns, func(index int) bool { return !d.values[index].IsNull() && !d.values[index].IsUnchanged() }) {
-			d.row.Layout = change.InexactLayout
 		}
 	}
 	if err := d.checkAmbiguousValues(table, sub); err != nil {

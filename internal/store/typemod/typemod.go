@@ -3,6 +3,8 @@
 // A primary can hold them: a C trigger can ignore the modifier, a write to pg_attribute converts no stored value, and INSERT ... SELECT takes one
 // unconverted to any column with the same modifier. The store writes them in that last way if the modifier is the column's own.
 // That of a domain or of an attribute is applied by the type's receive function, which nothing can prevent.
+//
+// A Modifier with a Loss stands for the values that a receive function changes by itself.
 package typemod
 
 import (
@@ -33,6 +35,8 @@ type Modifier struct {
 	Encoding string
 	// ColumnType is the column's type with this modifier. It is empty if the modifier belongs to a domain or to an attribute.
 	ColumnType string
+	// Loss, unless it is empty, replaces Value and ColumnType.
+	Loss Loss
 }
 
 var modifiedTypes = []uint32{
@@ -53,7 +57,8 @@ func MayHaveModifier(typeOID uint32) bool {
 const listSQL = `
 WITH RECURSIVE part(table_oid, name, path, type_oid, modifier, column_type) AS (
 	SELECT attrelid, attname::text, '{}'::int[], atttypid, atttypmod, CASE WHEN atttypmod >= 0 THEN format_type(atttypid, atttypmod) ELSE '' END FROM pg_attribute
-	WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped AND (atttypmod >= 0 OR atttypid >= 10000)
+	WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped AND (atttypmod >= 0 OR atttypid >= 10000
+		OR attlen = -1 AND (SELECT typelem <> 0 FROM pg_type WHERE oid = atttypid))
 	UNION ALL SELECT table_oid, name, path || step, inner_oid, inner_modifier, column_type
 	FROM part, LATERAL (SELECT * FROM pg_type WHERE oid = type_oid OFFSET 0) t, LATERAL (
 		SELECT '{}'::int[], typbasetype, typtypmod WHERE typtype = 'd'
@@ -63,8 +68,12 @@ WITH RECURSIVE part(table_oid, name, path, type_oid, modifier, column_type) AS (
 		UNION ALL SELECT ARRAY[row_number() OVER (ORDER BY attnum)::int - 1], atttypid, atttypmod FROM pg_attribute
 			WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
 	) contained(step, inner_oid, inner_modifier))
-SELECT table_oid, name, path, type_oid, modifier, getdatabaseencoding()::text, column_type FROM part
-WHERE modifier >= 0 AND (type_oid = ANY ($2) OR (SELECT typname = 'geometry' AND typtype = 'b' FROM pg_type WHERE oid = type_oid))`
+SELECT table_oid, name, path, type_oid, modifier, getdatabaseencoding()::text, column_type, '' FROM part
+WHERE modifier >= 0 AND (type_oid = ANY ($2) OR (SELECT typname = 'geometry' AND typtype = 'b' FROM pg_type WHERE oid = type_oid))
+UNION ALL SELECT table_oid, name, path, type_oid, -1, '', '', loss FROM part, LATERAL (
+	SELECT CASE WHEN typsend = 'array_send'::regproc THEN '` + string(LossOfDimensions) + `' WHEN typname = 'geography' THEN '` + string(LossOfUnknownSRID) + `' END
+	FROM pg_type WHERE oid = type_oid AND typtype = 'b' OFFSET 0) lossy(loss)
+WHERE loss IS NOT NULL`
 
 // List returns the modifiers of tables, by their OIDs.
 func List(ctx context.Context, conn *pgx.Conn, tableOIDs []uint32) (map[uint32][]Modifier, error) {
@@ -92,6 +101,10 @@ func (m *Modifier) convertsPart(value change.Value, path []int) bool {
 	switch data := value.Data(); {
 	case len(path) > 0:
 		return slices.ContainsFunc(selectParts(data, path[0]), func(part change.Value) bool { return m.convertsPart(part, path[1:]) })
+	case m.Loss == LossOfDimensions:
+		return hasEmptyDimension(data)
+	case m.Loss == LossOfUnknownSRID:
+		return len(data) >= 8 && readShapeHeader(data)&hasSRID == 0
 	case m.TypeOID == pgtype.BPCharOID:
 		return countCharacters(data, m.Encoding) != int(m.Value-headerBytes)
 	case m.TypeOID == pgtype.VarcharOID:
@@ -165,13 +178,21 @@ func (m *Modifier) convertsTime(data []byte) bool {
 	return microseconds%unit != 0
 }
 
-// convertsGeometry takes EWKB. PostGIS gives the column's SRID to a value without one, and can turn a point, line or polygon into a collection or back.
-func convertsGeometry(data []byte, modifier int32) bool {
-	const hasSRID, lastSimpleKind = 0x20000000, 7
+// hasSRID is a flag of the result of readShapeHeader.
+const hasSRID = 0x20000000
+
+// readShapeHeader returns the type and the flags of EWKB.
+func readShapeHeader(data []byte) uint32 {
 	header := binary.BigEndian.Uint32(data[1:])
 	if data[0] == 1 {
-		header = bits.ReverseBytes32(header)
+		return bits.ReverseBytes32(header)
 	}
-	kind := uint8(modifier) >> 2
+	return header
+}
+
+// convertsGeometry takes EWKB. PostGIS gives the column's SRID to a value without one, and can turn a point, line or polygon into a collection or back.
+func convertsGeometry(data []byte, modifier int32) bool {
+	const lastSimpleKind = 7
+	header, kind := readShapeHeader(data), uint8(modifier)>>2
 	return modifier>>8 != 0 && header&hasSRID == 0 || kind != 0 && kind <= lastSimpleKind && kind != uint8(header)
 }

@@ -167,7 +167,11 @@ BEGIN
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
             WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
                 AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact'
-            WHEN atttypid >= 16384 AND attmissingval::text ~ '01(07|0F|10)0000[8ACE]0' THEN 'inexact' -- It prints a solid like its surface.
+            WHEN atttypid >= 16384 AND attmissingval::text ~ '01(03|07|0F|10|11)0000[8ACE]0' THEN 'inexact' -- It does not print a solid's flag.
+            -- An array with a dimension of length 0 is printed like an empty one, an array of which has at most 40 bytes.
+            WHEN strpos(attmissingval::text, '{}') > 0 AND (SELECT CASE WHEN attmissingval::text = '{"{}"}'
+                THEN typcategory = 'A' AND pg_column_size(attmissingval) > 40
+                ELSE atttypid >= 16384 AND typcategory IN ('A', 'C', 'R') END FROM pg_type WHERE oid = atttypid) THEN 'inexact'
             WHEN slipstream.describe_missing_tsquery(attrelid, attnum) IS NOT NULL THEN slipstream.describe_missing_tsquery(attrelid, attnum)
             -- The text of a floating-point NaN lacks its sign and its payload. Any user's type but a string or a number can hold one.
             WHEN attmissingval::text LIKE '%NaN%' AND (slipstream.holds_type(atttypid, slipstream.list_float_types())

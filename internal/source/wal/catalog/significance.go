@@ -71,6 +71,10 @@ func (v *view) findWrite(old, updated *row) (write description.CatalogWrite, isS
 	case pgAttribute:
 		write.Sub = int64(v.getInt16(r, attributeNumber))
 		isSignificant = updated != nil && write.Sub > 0 && v.hasRow(classOID, write.OID, v.isDescribedRelation)
+		// Clearing a missing value changes the stored values of the row type that lack the column.
+		if isSignificant && old != nil && old.Missing != nil && updated.Missing == nil && v.isRowTypeUsed(write.OID) {
+			return write, true
+		}
 	case pgType:
 		isSignificant = v.isDescribedType(r)
 	case pgEnum:
