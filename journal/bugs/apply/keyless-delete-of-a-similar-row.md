@@ -1,0 +1,24 @@
+# A keyless delete took a similar row, or missed an identical one
+
+Found by an independent tester (a model): `keyless-delete-ahead-of-commit-takes-other-row`. About 4,000 of 9,000 rows were wrong for good, with default flags and no fault.
+
+**Cause.** The delete matched `xml` and `tsquery` by their text, and only preferred the exact value. A worker that ran ahead did not see that row yet, and took one without the declaration.
+The earlier commit only inserted, so no lock conflict undid that. The tolerance dated from when an added default reached the store as inexact text.
+
+**Fix.** It compares `xml` by its cast to text and `tsquery` by its binary format. A miss fails, and the worker repeats the statement after the earlier commit.
+A row that an earlier release has stored inexactly now costs a copy, which corrects it.
+
+## The same class
+
+Running ahead is safe only if a statement's effect does not depend on the commits that it passes. A reading of all statements in `internal/store` found one more: the query that
+reads a generated column's unchanged inputs, for the primary to confirm, took no lock. It now does. That case needs a commit between two pipelined statements, and has no test of its own.
+An update without an assignment writes nothing, and every other statement locks the rows that it reads or only reads ahead.
+
+## Two more causes
+
+- **pgoutput sends an old `xml` value without its declaration.** Of two seeded rows that differed only in it, the replica deleted the wrong one. Found by reading.
+  The relay now has the table copied. That also hits a table with a key and `REPLICA IDENTITY FULL`, because pgoutput does not say whether there is a key.
+- **A vacuum between two scans.** The tester once saw a delete affect 5,624 of 5,625 rows. The statement scanned for `xmax = 0` and then for `xmax <> 0`, and a vacuum can clear
+  an aborted `xmax` in between. Beside `VACUUM FREEZE`, the test's delete found 0 of 20,000 rows. The second scan now has no such condition.
+
+**Tests.** `TestKeylessDeleteTakesNoRowWithEqualText`, `TestKeylessDeleteOfXMLOnPgoutputTakesItsOwnRow` and `TestKeylessDeleteFindsRowsWhoseXmaxIsCleared`.
