@@ -17,11 +17,14 @@ import (
 )
 
 // The store's input functions convert a value that violates the type modifier of a domain or of an attribute: see package typemod.
+// The receive function of an unknown type can change any value.
 // So a copy compares the bytes that the store sends for each such column with those that it has received.
 // Bytes also differ in the OIDs inside a container, and after a copy as text. Only then do both servers hash the values' text.
 
 const modifierReasonFormat = "a value of column %q lacks the scale, precision or length of its type, as after a write to pg_type " +
 	"or pg_attribute; remove the type's modifier, or rewrite the column with ALTER COLUMN TYPE ... USING, through text"
+
+const receiveReasonFormat = "the receive function of its type changes a value of column %q; store that column as text"
 
 // fieldHasher receives the rows of a binary COPY, one for each call. Its sum does not depend on their order.
 type fieldHasher struct {
@@ -75,7 +78,11 @@ func (l *loader) checkModifiedValues(ctx context.Context, reader *scan.Reader, s
 		} else if err != nil {
 			return fmt.Errorf("compare column %q of table %s: %w", name, table.QualifiedName(), err)
 		} else if !isEqual {
-			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, fmt.Sprintf(modifierReasonFormat, name))
+			reasonFormat := receiveReasonFormat
+			if table.HasModifier[index] {
+				reasonFormat = modifierReasonFormat
+			}
+			return l.refuseTable(ctx, store, table.Table, tablestate.CauseValue, fmt.Sprintf(reasonFormat, name))
 		}
 	}
 	return nil

@@ -18,6 +18,8 @@ type columnModifier struct {
 	index int
 	// isViolated is set, under the definition's mutex, once a row has had a value that the column's own modifier would convert.
 	isViolated atomic.Bool
+	// roundTripStatement is that of checkRoundTrips.
+	roundTripStatement *statement
 }
 
 // loadModifiers takes and returns maps by the tables' OIDs.
@@ -37,7 +39,7 @@ func (s *session) loadModifiers(ctx context.Context, columns map[uint32][]column
 func (d *tableDefinition) selectModifiers(modifiers []typemod.Modifier) (selected []columnModifier) {
 	for _, modifier := range modifiers {
 		if index := slices.IndexFunc(d.columns, func(candidate column) bool { return candidate.Name == modifier.Column && candidate.IsBinary }); index >= 0 {
-			selected = append(selected, columnModifier{Modifier: modifier, index: index})
+			selected = append(selected, columnModifier{Modifier: modifier, index: index, roundTripStatement: d.newRoundTripStatement(modifier)})
 		}
 	}
 	return selected

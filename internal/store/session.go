@@ -112,6 +112,9 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	var unverified []*unverifiedRows
 	startTime := time.Now()
 	s.beginRowWork()
+	if err := s.checkRoundTrips(operations); err != nil {
+		return err
+	}
 	for index := range operations {
 		operation := &operations[index]
 		if canListDuplicates(operation) {

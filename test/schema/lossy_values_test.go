@@ -135,3 +135,33 @@ func TestKeylessDeleteOfXMLOnPgoutputTakesItsOwnRow(t *testing.T) {
 	c.ExecPrimary(t, "DELETE FROM document WHERE body::text LIKE '<?xml%'")
 	checkExact(t, c, "SELECT body::text FROM document", "is not replicated")
 }
+
+// The type grade receives every byte but 0 as 1.
+func TestValueOfUnknownTypeIsExactOrRefused(t *testing.T) {
+	t.Parallel()
+	const reason = "the receive function of its type changes a value"
+	settings := installExtensionFiles(t, map[string]string{"grade.control": "default_version = '1'", "grade--1.sql": `
+		CREATE TYPE grade; CREATE FUNCTION grade_in(cstring) RETURNS grade LANGUAGE internal STRICT IMMUTABLE AS 'charin';
+		CREATE FUNCTION grade_out(grade) RETURNS cstring LANGUAGE internal STRICT IMMUTABLE AS 'charout';
+		CREATE FUNCTION grade_receive(internal) RETURNS grade LANGUAGE internal STRICT IMMUTABLE AS 'boolrecv';
+		CREATE FUNCTION grade_send(grade) RETURNS bytea LANGUAGE internal STRICT IMMUTABLE AS 'charsend';
+		CREATE TYPE grade (INPUT = grade_in, OUTPUT = grade_out, RECEIVE = grade_receive, SEND = grade_send, LIKE = "char")`})
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, PrimarySettings: settings, StoreSettings: settings, Fixture: `
+		CREATE EXTENSION grade; CREATE TABLE seeded (id int PRIMARY KEY, value grade, history grade[]); INSERT INTO seeded VALUES (1, 'a');
+		CREATE TABLE logged (LIKE seeded INCLUDING ALL); INSERT INTO logged VALUES (1, '', '{"",NULL}'); CREATE TABLE nested AS TABLE logged`})
+	checkRefused(t, connectReplica(t, c), "TABLE seeded", reason)
+
+	store := c.ConnectStore(t, 0)
+	expectedGenerations := pgtest.QueryValue[int](t, store, sumGenerationsSQL)
+	c.ExecPrimary(t, "UPDATE logged SET id = 2; UPDATE nested SET id = 2")
+	checkExact(t, c, "SELECT (logged, nested)::text FROM logged, nested", reason)
+	if actual := pgtest.QueryValue[int](t, store, sumGenerationsSQL); actual != expectedGenerations {
+		t.Errorf("an exact value had a table copied: the sum of generations is %d, expected %d", actual, expectedGenerations)
+	}
+	c.ExecPrimary(t, "UPDATE logged SET value = 'a'; UPDATE nested SET history[2] = 'a'")
+	for _, table := range []string{"logged", "nested"} {
+		if !checkExactOrRefused(t, c, "SELECT t::text FROM "+table+" t", reason) {
+			t.Errorf("%s is readable, expected a refusal", table)
+		}
+	}
+}

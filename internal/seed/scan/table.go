@@ -49,6 +49,7 @@ type Table struct {
 	// HasModifier is set for each of Columns whose type has a modifier, at any depth.
 	HasModifier []bool
 	// NeedsReadBack is set for those whose values a modifier can change undetected: all but the columns of a type with typemod.IsDetectable.
+	// It is also set for those that hold a type with typemod.LossUnknown.
 	NeedsReadBack []bool
 	// HasLossyType is set if one of Columns holds an array or a geography: see typemod.Loss.
 	HasLossyType bool
@@ -110,7 +111,7 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 var describeSQL = `
 SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.type_names, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
     columns.has_modifier,
-    columns.stored_lengths, coalesce(columns.has_jsonpath, false), coalesce(columns.has_lossy_type, false),
+    columns.stored_lengths, coalesce(columns.has_jsonpath, false), coalesce(columns.has_lossy_type, false), columns.has_unknown_type,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
@@ -125,7 +126,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
     ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text,
         array_agg(a.atttypmod >= 0 OR has_inner_modifier ORDER BY ordinal) AS has_modifier,
         array_agg((SELECT CASE WHEN ` + storedvalue.TypeCondition + ` THEN typlen ELSE 0::int2 END
-            FROM pg_type t WHERE t.oid = a.atttypid) ORDER BY ordinal) AS stored_lengths, bool_or(is_jsonpath) AS has_jsonpath, bool_or(is_lossy) AS has_lossy_type
+            FROM pg_type t WHERE t.oid = a.atttypid) ORDER BY ordinal) AS stored_lengths, bool_or(is_jsonpath) AS has_jsonpath, bool_or(is_lossy) AS has_lossy_type,
+        array_agg(is_unknown ORDER BY ordinal) AS has_unknown_type
     FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name, LATERAL (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
@@ -139,8 +141,9 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
             bool_or((SELECT typtypmod >= 0 OR typrelid <> 0 AND (SELECT max(atttypmod) >= 0 FROM pg_attribute WHERE attrelid = typrelid) IS TRUE
                 FROM pg_type t WHERE t.oid = contained.oid)),
             bool_or(oid = 'jsonpath'::regtype),
-            bool_or((SELECT t.typsend = 'array_send'::regproc OR t.typname = 'geography' FROM pg_type t WHERE t.oid = contained.oid))
-        FROM contained) formats(is_binary, is_inexact, has_inner_modifier, is_jsonpath, is_lossy)
+            bool_or((SELECT t.typsend = 'array_send'::regproc OR t.typname = 'geography' FROM pg_type t WHERE t.oid = contained.oid)),
+            bool_or((SELECT ` + typemod.UnknownTypeCondition + ` FROM pg_type t WHERE t.oid = contained.oid))
+        FROM contained) formats(is_binary, is_inexact, has_inner_modifier, is_jsonpath, is_lossy, is_unknown)
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
@@ -170,7 +173,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.ColumnTypeNames,
 			&described.baseTypes, &described.HasBinaryFormat,
-			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath, &described.HasLossyType,
+			&described.HasInexactText, &described.HasModifier, &described.StoredLengths, &described.hasJSONPath, &described.HasLossyType, &described.NeedsReadBack,
 			&described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.HasOtherColumns, &described.hasExpressions); err != nil {
 			return err
@@ -186,7 +189,7 @@ func (r *Reader) Describe(ctx context.Context, table tablestate.Table, rangeByte
 	}
 	for index := range described.HasInexactText {
 		described.HasInexactText[index] = described.HasInexactText[index] || described.IsStored(index)
-		described.NeedsReadBack = append(described.NeedsReadBack, described.HasModifier[index] && !typemod.IsDetectable(described.ColumnTypes[index]))
+		described.NeedsReadBack[index] = described.NeedsReadBack[index] || described.HasModifier[index] && !typemod.IsDetectable(described.ColumnTypes[index])
 	}
 	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes, rangeBytes)
 	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {

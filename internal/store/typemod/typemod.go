@@ -10,6 +10,7 @@ package typemod
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -37,6 +38,8 @@ type Modifier struct {
 	ColumnType string
 	// Loss, unless it is empty, replaces Value and ColumnType.
 	Loss Loss
+	// ArrayOID is the array type of TypeOID. It is set only with a Loss.
+	ArrayOID uint32
 }
 
 var modifiedTypes = []uint32{
@@ -54,7 +57,7 @@ func MayHaveModifier(typeOID uint32) bool {
 	return typeOID >= firstRowTypeOID || slices.Contains(modifiedTypes, typeOID)
 }
 
-const listSQL = `
+var listSQL = `
 WITH RECURSIVE part(table_oid, name, path, type_oid, modifier, column_type) AS (
 	SELECT attrelid, attname::text, '{}'::int[], atttypid, atttypmod, CASE WHEN atttypmod >= 0 THEN format_type(atttypid, atttypmod) ELSE '' END FROM pg_attribute
 	WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped AND (atttypmod >= 0 OR atttypid >= 10000
@@ -68,11 +71,12 @@ WITH RECURSIVE part(table_oid, name, path, type_oid, modifier, column_type) AS (
 		UNION ALL SELECT ARRAY[row_number() OVER (ORDER BY attnum)::int - 1], atttypid, atttypmod FROM pg_attribute
 			WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
 	) contained(step, inner_oid, inner_modifier))
-SELECT table_oid, name, path, type_oid, modifier, getdatabaseencoding()::text, column_type, '' FROM part
+SELECT table_oid, name, path, type_oid, modifier, getdatabaseencoding()::text, column_type, '', 0::oid FROM part
 WHERE modifier >= 0 AND (type_oid = ANY ($2) OR (SELECT typname = 'geometry' AND typtype = 'b' FROM pg_type WHERE oid = type_oid))
-UNION ALL SELECT table_oid, name, path, type_oid, -1, '', '', loss FROM part, LATERAL (
-	SELECT CASE WHEN typsend = 'array_send'::regproc THEN '` + string(LossOfDimensions) + `' WHEN typname = 'geography' THEN '` + string(LossOfUnknownSRID) + `' END
-	FROM pg_type WHERE oid = type_oid AND typtype = 'b' OFFSET 0) lossy(loss)
+UNION ALL SELECT table_oid, name, path, type_oid, -1, '', '', loss, array_oid FROM part, LATERAL (
+	SELECT CASE WHEN typsend = 'array_send'::regproc THEN '` + string(LossOfDimensions) + `' WHEN typname = 'geography' THEN '` + string(LossOfUnknownSRID) + `'
+		WHEN ` + UnknownTypeCondition + ` THEN '` + string(LossUnknown) + `' END, typarray
+	FROM pg_type t WHERE oid = type_oid AND typtype = 'b' OFFSET 0) lossy(loss, array_oid)
 WHERE loss IS NOT NULL`
 
 // List returns the modifiers of tables, by their OIDs.
@@ -89,18 +93,30 @@ func List(ctx context.Context, conn *pgx.Conn, tableOIDs []uint32) (map[uint32][
 }
 
 // Converts takes a value of the column in its binary format. The result for a malformed one is arbitrary.
-func (m *Modifier) Converts(value change.Value) bool { return m.convertsPart(value, m.Path) }
+func (m *Modifier) Converts(value change.Value) bool {
+	return m.Loss != LossUnknown && !visitParts(value, m.Path, func(part change.Value) bool { return !m.convertsData(part.Data()) })
+}
+
+// FindParts yields the values at Path that are not NULL. It takes a value of the column in its binary format.
+func (m *Modifier) FindParts(value change.Value) iter.Seq[change.Value] {
+	return func(yield func(change.Value) bool) { visitParts(value, m.Path, yield) }
+}
+
+// visitParts returns false once visit has.
+func visitParts(value change.Value, path []int, visit func(change.Value) bool) bool {
+	if value.IsNull() || value.IsUnchanged() {
+		return true
+	} else if len(path) == 0 {
+		return visit(value)
+	}
+	return !slices.ContainsFunc(selectParts(value.Data(), path[0]), func(part change.Value) bool { return !visitParts(part, path[1:], visit) })
+}
 
 // headerBytes is included in the modifiers of numeric and of the character types.
 const headerBytes = 4
 
-func (m *Modifier) convertsPart(value change.Value, path []int) bool {
-	if value.IsNull() || value.IsUnchanged() {
-		return false
-	}
-	switch data := value.Data(); {
-	case len(path) > 0:
-		return slices.ContainsFunc(selectParts(data, path[0]), func(part change.Value) bool { return m.convertsPart(part, path[1:]) })
+func (m *Modifier) convertsData(data []byte) bool {
+	switch {
 	case m.Loss == LossOfDimensions:
 		return hasEmptyDimension(data)
 	case m.Loss == LossOfUnknownSRID:
