@@ -2,6 +2,7 @@ package typemod
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"slipstream/internal/change"
@@ -45,7 +46,8 @@ func TestConvertsAgreesWithTheServer(t *testing.T) {
 		pgtest.Exec(t, conn, fmt.Sprintf("CREATE TABLE t%d (value %s)", index, tested.modified))
 		oid := pgtest.QueryValue[uint32](t, conn, fmt.Sprintf("SELECT 't%d'::regclass::oid", index))
 		modifiers, err := List(t.Context(), conn, []uint32{oid})
-		if testsupport.RequireNoError(t, err); len(modifiers[oid]) != 1 {
+		testsupport.RequireNoError(t, err)
+		if modifiers[oid] = slices.DeleteFunc(modifiers[oid], func(listed Modifier) bool { return listed.Loss != "" }); len(modifiers[oid]) != 1 {
 			t.Fatalf("%s has the modifiers %v, expected one", tested.modified, modifiers)
 		}
 		for _, text := range tested.values {

@@ -38,7 +38,7 @@ so each write of one costs a copy, where it refused the table.
 ## Not solved
 
 - A value inside a composite or a range is refused, because those can embed OIDs. So is any such value if Slipstream's role is no superuser.
-- A copy looks for the flag only in values with a polyhedral surface, TIN or geometry collection with Z. `ST_PatchN` leaves it on a polygon too, where `ST_3DIntersects` gave the same result without it.
+- `ST_PatchN` leaves the flag on a polygon too, which [pgoutput drops](compressed-value-in-a-small-row.md).
 - A store that an earlier release has filled keeps such a value until `resync`.
 
 ## Resulting rules and constants
@@ -47,6 +47,6 @@ pgoutput sends some different values alike. The relay then reads the row's WAL r
 
 | Value | Sent like | The record does not decide for |
 |---|---|---|
-| `POINT EMPTY` | A point with `NaN` coordinates | A point inside another value, in a row of more than 1,000 bytes |
-| A polyhedral surface, TIN or geometry collection with Z | A solid | A row of more than 1,000 bytes |
+| `POINT EMPTY` | A point with `NaN` coordinates | A compressed or out-of-line value |
+| A polyhedral surface, TIN or geometry collection with Z | A solid | A compressed or out-of-line value |
 | A `jsonpath` with a step on the last operand of an inner arithmetic operator, such as `$ ? (@.a * @.b > 1)` | `$ ? ((@.a * @).b > 1)` | A compressed or out-of-line value, and rows that `COPY` writes together |

@@ -13,6 +13,13 @@ Writing it directly would need a second statement for each kind of row change, w
 
 A copy may read keys and keyless tables as stored bytes here, which it may not for a `NaN` point: apply recognizes an old value of these kinds too, so it never deletes the similar row.
 
+## Types of other extensions
+
+pgoutput delivers any extension's type, and nothing proves its receive function. A list of bad types would fail open, so the list is that of the tested ones: the WAL decoder's.
+For any other, apply has the store receive and send each value first, which costs one more round trip for a batch with such values. A difference causes a copy.
+A copy reads such columns back, compares the text on both servers if the bytes differ, and then refuses the table. `TestValueOfUnknownTypeIsExactOrRefused` has a type that loses bits.
+A send function that itself drops information stays undetected, because neither pgoutput nor `COPY` shows more.
+
 ## What needs no fix
 
 The store regroups `a & (b & c)` in an `ltxtquery` or a `query_int`. Both operators are associative and have no side effect, the text is the same, and neither type has a comparison.
