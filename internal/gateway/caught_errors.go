@@ -63,6 +63,10 @@ const (
 	kindLibrary unavailableKind = "library"
 	// kindSQLLibrary is a function in C that is not immutable. It can run any SQL if its library imports the server's interface for that.
 	kindSQLLibrary unavailableKind = "sql_library"
+	// kindServerLibrary is a function in C while the store lacks a foreign server. It is like kindDenied if its library can look one up.
+	kindServerLibrary unavailableKind = "server_library"
+	// kindUnloadedLibrary is a function in C whose library the store has not preloaded. It is like kindDenied if the library can depend on that.
+	kindUnloadedLibrary unavailableKind = "unloaded_library"
 	// kindExternal is a volatile function that is not known to keep its effects inside the transaction, so its caller cannot run twice.
 	kindExternal unavailableKind = "external"
 	// kindSettingClause is an extension's function with a SET clause of the gateway's settings. Any other such function is a placeholder.
@@ -73,12 +77,15 @@ const (
 
 var unavailableEffects = map[unavailableKind]statementEffects{
 	kindMissing: usesMissingName, kindDenied: callsDeniedFunction, kindSuperuser: needsSuperuser, kindLibrary: needsSuperuser,
+	kindServerLibrary: callsDeniedFunction, kindUnloadedLibrary: callsDeniedFunction,
 	kindParameter: namesSuperuserParameter, kindLocale: namesMissingLocale, kindCatalog: readsUnreplicatedData,
 	kindSQLLibrary: computesSQL | changesSettings, kindExternal: hasExternalEffects, kindSettingClause: hasSettingClause,
 }
 
 // requiredImports has the prefix of a symbol without which a library has no function of the kind.
-var requiredImports = map[unavailableKind]string{kindLibrary: "superuser", kindSQLLibrary: "SPI_"}
+var requiredImports = map[unavailableKind]string{
+	kindLibrary: "superuser", kindSQLLibrary: "SPI_", kindServerLibrary: "GetForeignServer", kindUnloadedLibrary: "process_shared_preload_libraries_in_progress",
+}
 
 type libraryImport struct{ path, symbolPrefix string }
 

@@ -91,6 +91,8 @@ type dumpState struct {
 	block *block
 	// hasAskedPrimary is set by the first query that needs ListDumpOmissions, and hasPrimaryAnswer if that has succeeded.
 	hasAskedPrimary, hasPrimaryAnswer bool
+	// hasCurrentDefinitions is set once checkDumpedDefinitions has succeeded.
+	hasCurrentDefinitions bool
 	// isSchemaDump is set by the first query of a definition.
 	isSchemaDump bool
 	// skipsSchemas is set from the query with schemaProbeSQL until pg_dump reacts to it.
@@ -117,12 +119,12 @@ func (d *dumpState) findUncheckedScopes(sql string) (scopes []string) {
 
 // prepareDumpStatement edits a simple query if it is pg_dump's. It queues what has to precede the query, and reports false after a failure.
 func (s *session) prepareDumpStatement(next *statement.Statement) bool {
-	if strings.HasPrefix(next.Text, dumpStartPrefix) && s.block.Load().hasTransactionSnapshot() {
+	if strings.HasPrefix(next.Text, dumpStartPrefix) && s.block.Load().hasTransactionSnapshot() && s.hasDumpSettings() {
 		s.dump = dumpState{block: s.block.Load()}
 		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_store.shows_catalogs = on"}, responseDiscard)
 	} else if s.dump.block == nil || s.dump.block != s.block.Load() {
 		s.dump = dumpState{}
-		return true
+		return !s.hasError
 	} else if isUserObjectQuery(next.Text) {
 		return true
 	}
@@ -142,6 +144,9 @@ func (s *session) prepareDumpStatement(next *statement.Statement) bool {
 	} else if !s.dump.hasPrimaryAnswer {
 		return s.check(convertError(pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState,
 			"a replica cannot tell whether a schema dump would be complete, because the primary does not answer; its log has the error")))
+	}
+	if !s.dump.hasCurrentDefinitions && !s.check(s.checkDumpedDefinitions()) {
+		return false
 	}
 	s.backend.queueCommand(command{sql: fmt.Sprintf("SELECT slipstream.check_schema_dump('{%s}')", strings.Join(scopes, ","))}, responseDiscard)
 	return true

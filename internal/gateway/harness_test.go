@@ -43,6 +43,7 @@ const storeSQL = `
 	CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
 	CREATE TABLE slipstream.object (class text, definition jsonb, error text, store_oid oid);
 	CREATE TABLE slipstream.member_placeholder (class text, oid oid, store_oid oid);
+	CREATE FUNCTION slipstream.list_missing_objects() RETURNS TABLE (catalog text, name text) LANGUAGE sql AS 'SELECT NULL, NULL LIMIT 0';
 	CREATE TABLE slipstream.retained_partition ();
 	CREATE FUNCTION slipstream.has_retained_partition() RETURNS boolean RETURN false;
 	CREATE ROLE slipstream_superusers;

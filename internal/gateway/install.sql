@@ -218,6 +218,9 @@ RETURN CASE WHEN 'on' IN (slipstream.read_own_setting('is_superuser'), slipstrea
 CREATE OR REPLACE FUNCTION slipstream.list_unavailable_objects() RETURNS TABLE (kind text, function_oid oid, name text, library text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 #variable_conflict use_column
+DECLARE
+    has_missing_server boolean;
+    preloaded_libraries text[] := regexp_split_to_array(regexp_replace(current_setting('shared_preload_libraries'), '[^,]*/|[.]so|["\s]', '', 'g'), ',');
 BEGIN
     RETURN QUERY SELECT 'missing', 0::oid, missing.name, '' FROM (
         SELECT definition ->> 'name' FROM slipstream.object WHERE error <> '' AND (class IN ('type', 'collation', 'dictionary', 'configuration')
@@ -239,6 +242,24 @@ BEGIN
             UNION ALL SELECT collname FROM pg_collation UNION ALL SELECT cfgname FROM pg_ts_config UNION ALL SELECT dictname FROM pg_ts_dict)) missing(name)
     WHERE missing.name <> '';
 
+    -- The descriptions of an earlier release's relay lack the names of an absent extension's members, and those of the primary's locales.
+    RETURN QUERY SELECT DISTINCT 'missing', 0::oid, CASE class WHEN 'database' THEN 'collate' ELSE '' END, '' FROM slipstream.object
+    WHERE class = 'extension' AND error <> '' AND NOT definition ? 'memberNames' OR class = 'database' AND NOT definition ? 'locales';
+
+    -- A query reaches an object of a listed catalog only through those functions or that keyword. Any other one counts by its name.
+    RETURN QUERY WITH missing AS MATERIALIZED (SELECT * FROM slipstream.list_missing_objects()),
+    lookup(catalog, functions, keyword) AS (VALUES
+        ('pg_am', '{}'::name[], NULL), ('pg_default_acl', '{}', NULL), ('pg_event_trigger', '{}', NULL), ('pg_opclass', '{}', NULL),
+        ('pg_subscription', '{}', NULL), ('pg_transform', '{}', NULL), ('pg_ts_template', '{}', NULL),
+        ('pg_constraint', '{}', 'group'), ('pg_opfamily', '{}', 'using'), ('pg_language', '{has_language_privilege}', 'language'),
+        ('pg_conversion', '{convert, convert_from, convert_to}', NULL), ('pg_foreign_data_wrapper', '{has_foreign_data_wrapper_privilege}', NULL),
+        ('pg_foreign_server', '{has_server_privilege}', NULL), ('pg_publication', '{pg_get_publication_tables}', NULL),
+        ('pg_tablespace', '{has_tablespace_privilege, pg_tablespace_size}', NULL), ('pg_ts_parser', '{ts_parse, ts_token_type}', NULL))
+    SELECT 'missing', 0::oid, coalesce(keyword, name), '' FROM missing LEFT JOIN lookup USING (catalog) WHERE keyword IS NOT NULL OR functions IS NULL
+    UNION SELECT 'denied', oid, proname::text COLLATE "default", '' FROM lookup JOIN pg_proc ON proname = ANY (functions || name 'pg_get_object_address')
+    WHERE oid < 16384 AND catalog IN (SELECT catalog FROM missing);
+    has_missing_server := EXISTS (SELECT FROM slipstream.list_missing_objects() WHERE catalog = 'pg_foreign_server');
+
     RETURN QUERY SELECT 'locale', oid, name, '' FROM slipstream.list_locale_placeholders()
     UNION ALL SELECT 'missing', 0, name, '' FROM slipstream.list_absent_locales() name;
 
@@ -259,7 +280,9 @@ BEGIN
     -- PostGIS runs SQL only to read its own table spatial_ref_sys. The volatile functions of the listed libraries draw random numbers or read the server's state.
     RETURN QUERY SELECT k.kind, oid, proname::text, CASE WHEN starts_with(probin, '/') THEN probin ELSE concat(
         (SELECT setting FROM pg_config() c WHERE c.name = 'PKGLIBDIR'), '/', regexp_replace(probin, '^[$]libdir/', '')) END
-    FROM pg_proc, LATERAL (VALUES ('library', true), ('sql_library', provolatile <> 'i' AND probin !~ '^[$]libdir/postgis'),
+    FROM pg_proc, LATERAL (VALUES ('library', true), ('server_library', has_missing_server),
+        ('unloaded_library', provolatile <> 'i' AND regexp_replace(probin, '^.*/|[.]so$', '', 'g') <> ALL (preloaded_libraries)),
+        ('sql_library', provolatile <> 'i' AND probin !~ '^[$]libdir/postgis'),
         ('external', provolatile = 'v' AND probin !~ '^[$]libdir/(postgis.*|uuid-ossp|pgcrypto|tablefunc|pg_stat_statements)$')) k(kind, is_of_kind)
     WHERE oid >= 16384 AND probin IS NOT NULL AND is_of_kind;
     RETURN QUERY SELECT 'external', oid, proname::text, '' FROM pg_proc

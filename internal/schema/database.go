@@ -138,6 +138,14 @@ func (r *reconciler) followLocales(ctx context.Context) error {
 	return r.exec(ctx, "DO 'BEGIN IF to_regproc(''slipstream.follow_locales'') IS NOT NULL THEN PERFORM slipstream.follow_locales(); END IF; END'")
 }
 
+// updateCatalogGuards follows the objects that the store lacks. The database's description lists them, and an extension's script can create some.
+func (r *reconciler) updateCatalogGuards(ctx context.Context) error {
+	if r.findChangedDatabase() == nil && !r.hasChanged(description.ClassExtension) {
+		return nil
+	}
+	return r.exec(ctx, "SELECT slipstream.update_catalog_guards()")
+}
+
 // CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if a template has it.
 func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
 	var oldName, newName string

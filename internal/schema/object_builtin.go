@@ -97,6 +97,9 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	}); err != nil || oid == 0 {
 		return false, err
 	}
+	if err := r.followPlannerProperties(ctx, function, oid); err != nil {
+		return true, err
+	}
 	if r.isStarting() && !isDifferent {
 		function.setFailure("")
 		return true, r.exec(ctx, "UPDATE pg_proc SET proacl = NULL WHERE oid = %d; DELETE FROM slipstream.original_acl WHERE class = 'function' AND object_oid = %[1]d", oid)
@@ -110,6 +113,21 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	}
 	function.setFailure("the primary has redefined this built-in or extension function, so calling it is denied")
 	return true, r.exec(ctx, "SELECT slipstream.deny_function(%d)", oid)
+}
+
+// followPlannerProperties gives the store's function storeOID the primary's volatility, cost, LEAKPROOF and PARALLEL.
+// A function that the store has replaced keeps its own, on which the replacement depends.
+func (r *reconciler) followPlannerProperties(ctx context.Context, function *object, storeOID uint32) error {
+	if function.PlannerProperties == nil {
+		return nil
+	}
+	_, err := r.conn.Exec(ctx, `
+		UPDATE pg_proc p SET (provolatile, proleakproof, proparallel, procost, prorows) = (d.provolatile, d.proleakproof, d.proparallel, d.procost, d.prorows)
+		FROM jsonb_populate_record(NULL::pg_proc, $2::text::jsonb) d
+		WHERE p.oid = $1 AND NOT starts_with(p.proname, 'slipstream_builtin_') AND p.prolang = (slipstream.get_original_function(p)).prolang
+			AND (p.provolatile, p.proleakproof, p.proparallel, p.procost, p.prorows) <> (d.provolatile, d.proleakproof, d.proparallel, d.procost, d.prorows)`,
+		storeOID, string(function.PlannerProperties))
+	return err
 }
 
 // recheckDeniedBuiltins has reconcileBuiltin compare the denied built-in functions again. Release 76adb19 compared some with the store's replacements.

@@ -10,13 +10,14 @@ import (
 	"slipstream/internal/sqltext"
 )
 
-// classOperatorClass is that of a default B-tree operator class for a type that a built-in class would otherwise sort.
+// classOperatorClass is that of a default B-tree or hash operator class, which is its Kind. Earlier releases omit the Kind of a B-tree class.
 // The store has only a placeholder, which the description's storeOID does not record.
 const classOperatorClass description.Class = "opclass"
 
 const errDefaultOperatorClass = pgclient.UnsupportedError("replicas cannot sort or group by a user-defined default operator class; put it in an extension")
 
-// createPlaceholderOperatorClass keeps values that come from no table from being sorted or grouped by the built-in class.
+// createPlaceholderOperatorClass makes the sorting or grouping of values that come from no table a refusal.
+// Without it a built-in class would apply, or the parser would raise an error that a handler can hide.
 // The class, its family and its support function have one name.
 func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *object) error {
 	typeName, err := r.resolveReference(ctx, o.Type)
@@ -24,6 +25,11 @@ func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *obje
 		return err
 	}
 	name := getRefusalFunctionName(o)
+	if o.Kind == "hash" {
+		return r.exec(ctx, `CREATE FUNCTION %[1]s(%[2]s) RETURNS integer %[3]s; CREATE FUNCTION %[1]s_1(%[2]s, %[2]s) RETURNS boolean %[3]s;
+			CREATE OPERATOR slipstream.== (FUNCTION = %[1]s_1, LEFTARG = %[2]s, RIGHTARG = %[2]s, HASHES);
+			CREATE OPERATOR CLASS %[1]s DEFAULT FOR TYPE %[2]s USING hash AS OPERATOR 1 slipstream.==, FUNCTION 1 %[1]s(%[2]s)`, name, typeName, formatRefusalBody(o))
+	}
 	support := fmt.Sprintf("%s(%s, %[2]s)", name, typeName)
 	if err := r.exec(ctx, "CREATE FUNCTION %s RETURNS integer %s", support,
 		formatComparisonBody(o, "CASE WHEN $1 OPERATOR(pg_catalog.<) $2 THEN -1 WHEN $1 OPERATOR(pg_catalog.>) $2 THEN 1 ELSE 0 END")); err != nil {
@@ -42,7 +48,7 @@ func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *obje
 }
 
 func (r *reconciler) dropPlaceholderOperatorClass(ctx context.Context, o *object) error {
-	return r.exec(ctx, `DROP OPERATOR FAMILY IF EXISTS %[1]s USING btree CASCADE;
+	return r.exec(ctx, `DROP OPERATOR FAMILY IF EXISTS %[1]s USING btree CASCADE; DROP OPERATOR FAMILY IF EXISTS %[1]s USING hash CASCADE;
 		DROP FUNCTION IF EXISTS %[1]s, %[1]s_1, %[1]s_2, %[1]s_3, %[1]s_4, %[1]s_5 CASCADE`, getRefusalFunctionName(o))
 }
 

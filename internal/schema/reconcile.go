@@ -175,7 +175,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables,
 		r.guardUntrustedParents, r.followReferenceSystems, r.attachTypedTables, r.reconcileStatistics,
-		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.followLocales, r.updateDisplay, r.reconcileProxyRoles,
+		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.followLocales, r.updateCatalogGuards, r.updateDisplay, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {

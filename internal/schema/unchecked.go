@@ -77,7 +77,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 		UNION SELECT 'relation', oid, 0 FROM slipstream.object WHERE class = 'column' AND definition ->> 'generated' <> '' AND NOT definition ? 'defaultVersion'
 		UNION SELECT 'members', oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ? '`+outdatedIndexesField+`'
 		UNION SELECT class, oid, 0 FROM slipstream.object
-		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'
+		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ?& '{notNull,domainDefault}'
 			OR class = 'extension' AND error <> '' AND NOT definition ?& '{memberSignatures,memberNames}'
 			OR class = 'type' AND definition ->> 'kind' = 'r' AND NOT definition ? 'multirange'
 			OR class = 'function' AND definition ->> 'kind' = 'a' AND strpos(definition ->> 'create', '`+movingAggregateClause+`') = 0

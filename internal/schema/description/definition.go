@@ -35,6 +35,12 @@ type Definition struct {
 	// Create is the statement that creates a function, operator, collation or text search object.
 	Create    string
 	Signature string
+	// DomainDefault is "" for a domain without a default, and nil in the description of an earlier release.
+	DomainDefault *string
+	// PlannerProperties has those columns of a built-in function's pg_proc row that do not change its results.
+	PlannerProperties json.RawMessage
+	// UndescribedObjects is the result of the primary's slipstream.list_undescribed_objects.
+	UndescribedObjects json.RawMessage
 	// Behavior is the result of script/sql/function_behavior.sql.
 	Behavior string
 	// Bindings are what the object's SQL text has resolved to on the primary, whose version is MajorVersion.

@@ -1,5 +1,6 @@
 -- What pg_dump writes for the primary and not for a store, as JSON in hexadecimal. A replica runs this query for each schema dump.
 -- "table" is the relation whose dump lacks the object, or 0 if it belongs to none. The query lists what a store reproduces, so a new kind counts.
+-- "indexParameters" has the storage parameters of indexes by OID, because a store does not follow ALTER INDEX.
 -- "database" and "settings" replace the store's rows of pg_database and pg_db_role_setting.
 WITH member AS MATERIALIZED (SELECT classid, objid FROM pg_depend WHERE deptype = 'e'),
 namespace AS MATERIALIZED (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|(information_schema|slipstream)$)'),
@@ -80,6 +81,7 @@ SELECT encode(convert_to(jsonb_build_object(
     'omissions', (SELECT jsonb_agg(jsonb_build_object('table', table_oid::bigint, 'part', concat(part, identified.type, ' ', identity)))
         FROM (SELECT DISTINCT ON (table_oid) * FROM omitted WHERE part IS NOT NULL ORDER BY table_oid, catalog, oid) first_omitted,
             pg_identify_object(catalog, oid, number) identified),
+    'indexParameters', (SELECT jsonb_object_agg(oid, reloptions) FROM relation WHERE relkind = 'i' AND reloptions IS NOT NULL),
     'database', jsonb_build_object('datacl', datacl, 'datconnlimit', datconnlimit, 'datistemplate', datistemplate,
         'description', shobj_description(d.oid, 'pg_database')),
     'settings', (SELECT jsonb_agg(jsonb_build_object('setrole', setrole::regrole, 'setconfig', setconfig))

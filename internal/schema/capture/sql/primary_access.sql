@@ -124,6 +124,7 @@ DECLARE
         UNION ALL SELECT ctid, xmin FROM slipstream.server_configuration UNION ALL SELECT ctid, xmin FROM pg_event_trigger WHERE evtevent = 'login'
         UNION ALL SELECT ctid, xmin FROM pg_database WHERE datname = current_database()) r);
 BEGIN
+    hash := hash + coalesce(hashtextextended(slipstream.list_undescribed_objects()::text, 0), 0);
     hash := hash + coalesce(hashtextextended(slipstream.describe_parameter_privileges()::text, 0), 0)
         + coalesce(hashtextextended(nullif(slipstream.get_untimed_host_file_version(), ''), 0), 0);
     IF has_table_privilege('pg_authid', 'SELECT') THEN

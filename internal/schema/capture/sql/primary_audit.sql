@@ -112,6 +112,7 @@ BEGIN
                     'schema', typnamespace::bigint, 'notNull', CASE typtype WHEN 'd' THEN typnotnull END,
                     'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)),
                 jsonb_build_object('owner', typowner::bigint)
+                    || CASE typtype WHEN 'd' THEN jsonb_build_object('domainDefault', slipstream.describe_domain_default(typdefault)) ELSE '{}' END
             FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT 'type', tableoid, xmin, (SELECT rngtypid FROM pg_range WHERE rngmultitypid = oid), 0::bigint, 0::oid,
                 (SELECT r.typnamespace FROM pg_range JOIN pg_type r ON r.oid = rngtypid WHERE rngmultitypid = m.oid),

@@ -265,6 +265,11 @@ CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum 
       AND (only_attnum IS NULL OR objsubid = only_attnum AND slipstream.is_own(xmin))
 $$;
 
+CREATE OR REPLACE FUNCTION slipstream.describe_domain_default(expression text) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN slipstream.is_oversized(expression, NULL) OR NOT slipstream.is_valid_text(expression) THEN 'This default is not replicated.'
+        ELSE concat(expression) END
+$$;
+
 -- Objects of any class but relations.
 CREATE OR REPLACE FUNCTION slipstream.describe_objects(class text, oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -282,7 +287,7 @@ BEGIN
             || slipstream.describe_bindings('pg_type', t.oid, 0)
             || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid), 'typeOIDs', /* type oids */::bigint[]) || CASE typtype
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
-                'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull)
+                'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull, 'domainDefault', slipstream.describe_domain_default(typdefault))
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
                 'collation', slipstream.refer_to_collation(rngcollation), 'parameters', slipstream.get_range_parameters(t.oid))
                     || slipstream.describe_range_parts(t.oid, own_only)
@@ -321,9 +326,12 @@ BEGIN
             AND (deptype = 'i' OR deptype = 'e' AND d.xmin = k.xmin AND d.cmin = k.cmin) OFFSET 0)
           AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'opclass' THEN RETURN QUERY
-        SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'type', slipstream.refer_to_type(opcintype, -1)))
+        SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'kind', amname, 'type', slipstream.refer_to_type(opcintype, -1)))
         FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod JOIN pg_type t ON t.oid = opcintype
-        WHERE c.oid = ANY (oids) AND opcdefault AND amname = 'btree' AND (typtype <> 'b' OR typelem <> 0 AND typlen = -1 OR t.oid IN ('varchar'::regtype, 'cidr'::regtype))
+        WHERE c.oid = ANY (oids) AND opcdefault
+          -- A hash class decides equality only for a type that no B-tree class sorts.
+          AND (amname = 'btree' OR amname = 'hash' AND typtype = 'b' AND NOT (typelem <> 0 AND typlen = -1) AND t.oid NOT IN ('varchar'::regtype, 'cidr'::regtype)
+            AND NOT EXISTS (SELECT FROM pg_opclass WHERE opcmethod = 403 AND opcdefault AND opcintype = t.oid AND oid < 16384))
           AND (t.oid < 16384 OR slipstream.is_user_object(t.oid, typnamespace)) AND c.oid >= 16384
           AND NOT slipstream.is_extension_member('pg_opclass', c.oid) AND (NOT own_only OR slipstream.is_own(c.xmin));
     WHEN 'policy' THEN RETURN QUERY
@@ -365,7 +373,8 @@ DECLARE
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'builtin', p.oid, 0, 0::oid, jsonb_build_object('name', proname, 'signature', p.oid::regprocedure::text,
-        'extensionVersion', extversion, 'behavior', /* function behavior */))
+        'extensionVersion', extversion, 'behavior', /* function behavior */,
+        'plannerProperties', jsonb_build_object('provolatile', provolatile, 'proleakproof', proleakproof, 'proparallel', proparallel, 'procost', procost, 'prorows', prorows)))
     FROM pg_proc p LEFT JOIN LATERAL (
         SELECT extversion, p.xmin IN (d.xmin, e.xmin) AS is_from_script FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid
         WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' OFFSET 0) e ON true

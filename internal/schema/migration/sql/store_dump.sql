@@ -62,6 +62,21 @@ CREATE OR REPLACE FUNCTION slipstream.get_primary_dump_field(field text) RETURNS
 RETURN nullif(convert_from(decode(nullif(current_setting('slipstream_store.dump_omissions', true), ''), 'hex'), getdatabaseencoding())::jsonb
     -> field, 'null');
 
+CREATE OR REPLACE FUNCTION slipstream.list_outdated_index_parameters() RETURNS TABLE (table_oid oid, part text) LANGUAGE sql STABLE AS $$
+    SELECT indrelid, format('the storage parameters of index %s', indexrelid::regclass)
+    FROM slipstream.object o JOIN slipstream.table_state t ON t.id = o.parent JOIN pg_index ON indrelid = t.store_oid
+    JOIN pg_class c ON c.oid = indexrelid AND relname = (o.definition ->> 'name')::name
+    WHERE o.class = 'index' AND relkind = 'i'
+        AND to_jsonb(reloptions) IS DISTINCT FROM (SELECT slipstream.get_primary_dump_field('indexParameters')) -> o.oid::text
+$$;
+
+-- Changes with each definition that a schema dump can contain.
+CREATE OR REPLACE FUNCTION slipstream.hash_dumped_definitions() RETURNS text
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT concat(sum(hashtextextended(concat(class, sub, definition - '{storage,rowWriter,isChecked}'::text[]), oid::bigint)))
+    FROM slipstream.object WHERE class NOT IN ('role', 'database', 'replication')
+$$;
+
 -- The gateway replaces catalogs with the next three functions. pg_dump does not allow its session to read a view.
 CREATE OR REPLACE FUNCTION slipstream.list_dumped_settings() RETURNS SETOF pg_db_role_setting LANGUAGE sql STABLE AS $$
     SELECT d.oid, setrole::oid, setconfig
@@ -95,7 +110,7 @@ BEGIN
         FROM jsonb_to_recordset(slipstream.get_primary_dump_field('omissions')) o("table" oid, part text)
         LEFT JOIN slipstream.object r ON class = 'relation' AND r.oid = "table"
         WHERE r.oid IS NOT NULL OR "table" = 0
-        UNION ALL SELECT * FROM slipstream.list_dump_differences()) d(table_oid, part)
+        UNION ALL SELECT * FROM slipstream.list_outdated_index_parameters() UNION ALL SELECT * FROM slipstream.list_dump_differences()) d(table_oid, part)
     WHERE table_oid IS NULL OR table_oid = ANY (relations) LIMIT 1);
 END $$;
 
