@@ -24,16 +24,26 @@ func TestDumpChecksCoverTheDumpsSnapshot(t *testing.T) {
 		}
 	}
 
-	// The primary no longer reports the storage parameter that it has reset since the snapshot.
 	exporter := e.cluster.ConnectReplicaWithLongWait(t, 0)
-	pgtest.Exec(t, exporter, "BEGIN")
-	snapshotID := pgtest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()")
-	e.execSince(14, "ALTER TABLE tuned RESET (fillfactor); COMMENT ON TABLE tuned IS 'Untuned'")
-	message, isSuccess := e.runDump(e.newReader(e.cluster.Replicas[0].DSN(), "postgres"), "--table=tuned", "--snapshot="+snapshotID)
+	dumpBefore := func(change, table string) (output string, isSuccess bool) {
+		pgtest.Exec(t, exporter, "BEGIN; SET LOCAL slipstream.max_staleness = 0")
+		defer pgtest.Exec(t, exporter, "ROLLBACK")
+		snapshotID := pgtest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()")
+		e.execSince(14, change)
+		return e.runDump(e.newReader(e.cluster.Replicas[0].DSN(), "postgres"), "--table="+table, "--snapshot="+snapshotID)
+	}
+	// Only a capture of the roles removes a dropped type from the described privileges. That is no change of the schema.
+	e.execSince(14, "CREATE TYPE secret AS ENUM (); REVOKE USAGE ON TYPE secret FROM PUBLIC")
+	e.waitForServers()
+	e.execSince(14, "DROP TYPE secret")
+	if message, isSuccess := dumpBefore("CREATE ROLE unrelated", "plain"); !isSuccess {
+		t.Errorf("a dump beside a new role gave %q", message)
+	}
+	// The primary no longer reports the storage parameter that it has reset since the snapshot.
+	message, isSuccess := dumpBefore("ALTER TABLE tuned RESET (fillfactor); COMMENT ON TABLE tuned IS 'Untuned'", "tuned")
 	if isSuccess || !strings.Contains(message, "has changed since the dump's snapshot") {
 		t.Errorf("a dump of an outdated snapshot gave %q", message)
 	}
-	pgtest.Exec(t, exporter, "ROLLBACK")
 
 	// Another program's query that starts like that of pg_dump leaves the guards on.
 	pgtest.Exec(t, exporter, "BEGIN")

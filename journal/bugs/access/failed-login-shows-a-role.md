@@ -12,7 +12,7 @@ Only an unknown role waited for the replica to catch up, and its SCRAM salt diff
 **Cost.** On a busy machine the median first login took 27 ms and a later one 13 ms (41 roles; 38 and 22 ms through a router).
 With the relay stopped, first logins took 1 s during the first second and at most 42 ms afterwards. None failed, even with a `wait_timeout` of 1 ms.
 
-Clients behind one address can still learn which roles have logged in from it.
+Clients behind one address could still learn which roles had logged in from it, so [every login now waits](failed-login-shows-earlier-logins.md).
 
 **The salt's key** is a random comment on a function of the primary, which the database's description carries. Set-up may add no table, and whoever can read the comment can read `pg_roles`.
 That replaced a file in each data directory, and the router token, which the salt had exposed to offline guesses.

@@ -70,11 +70,11 @@ CREATE OR REPLACE FUNCTION slipstream.list_outdated_index_parameters() RETURNS T
         AND to_jsonb(reloptions) IS DISTINCT FROM (SELECT slipstream.get_primary_dump_field('indexParameters')) -> o.oid::text
 $$;
 
--- Changes with each definition that a schema dump can contain.
+-- Changes with each definition that a schema dump can contain. A capture of the roles rewrites the first three omitted classes at any time.
 CREATE OR REPLACE FUNCTION slipstream.hash_dumped_definitions() RETURNS text
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT concat(sum(hashtextextended(concat(class, sub, definition - '{storage,rowWriter,isChecked}'::text[]), oid::bigint)))
-    FROM slipstream.object WHERE class NOT IN ('role', 'database', 'replication')
+    FROM slipstream.object WHERE class NOT IN ('role', 'database', 'builtinPrivileges', 'replication')
 $$;
 
 -- The gateway replaces catalogs with the next three functions. pg_dump does not allow its session to read a view.
