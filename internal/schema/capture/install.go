@@ -63,7 +63,7 @@ var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_query", "primary_grant_lock", "primary_command", "primary_lock", "primary_snapshot", "primary_commit",
 	"constants", "xml_constants", "tsquery_constants", "deparse", "bindings",
 	"expression_trees", "libraries", "extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
-	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
+	"settings", "primary_role_settings", "primary_undescribed", "primary_configuration", "primary_builtin_privileges",
 	"primary_constraints", "primary_managed",
 	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_wal_only", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
 	"primary_partitions", "primary_unreported", "primary_identity", "primary_trigger",
