@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,30 @@ func TestTeardownAndRepairJoinNoLockQueueBehindADump(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
-func TestKnownIssueGrantFailsBesideTeardown(t *testing.T) {
+func TestGrantSucceedsBesideTeardown(t *testing.T) {
+	f := newIdentityFixture(t, "DO $$ BEGIN FOR n IN 1..40 LOOP EXECUTE format('CREATE TABLE event_%s (id int)', n); END LOOP; END $$")
+	var isFinished atomic.Bool
+	var group errgroup.Group
+	granter := f.server.Open(t)
+	group.Go(func() (err error) {
+		for err == nil && !isFinished.Load() {
+			_, err = granter.Exec(t.Context(), "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC")
+		}
+		return err
+	})
+	_, err := Teardown(t.Context(), f.server.TCPDSN())
+	isFinished.Store(true)
+	testsupport.RequireNoError(t, group.Wait())
+	if strings.Contains(fmt.Sprint(err), "run teardown again") { // On a slow machine, a GRANT can outlast all attempts.
+		_, err = Teardown(t.Context(), f.server.TCPDSN())
+	}
+	testsupport.RequireNoError(t, err)
+	if count := pgtest.QueryValue[int](t, f.conn, "SELECT (SELECT count(*) FROM pg_class WHERE relreplident = 'f') + (SELECT count(*) FROM pg_event_trigger)"); count != 0 {
+		t.Errorf("%d identities and event triggers remain, expected none", count)
+	}
+}
+
+func TestKnownIssueGrantFailsBesideRepeatedTeardown(t *testing.T) {
 	f := newIdentityFixture(t, "CREATE TABLE t (a int)")
 	teardown, granter := f.server.Open(t), f.server.Open(t)
 	pgtest.Exec(t, teardown, capture.DeactivateSQL())

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -82,36 +83,50 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 		return report, err
 	}
 
-	if err := dropObjects(ctx, conn, &report); err != nil {
-		return report, err
-	}
-	err = resetIdentities(ctx, conn, &report)
+	err = dropObjects(ctx, conn, &report)
 	return report, err
 }
 
-// dropObjects drops the event triggers, the publications and the schema.
+// dropObjects drops the event triggers and the publications, resets the identities, and drops the schema.
 func dropObjects(ctx context.Context, conn *pgx.Conn, report *TeardownReport) error {
 	// A publication of the same name is the user's, unless something shows that set-up has run in this database.
 	var hasSchema, hasPublications bool
 	err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL, "+
 		hasAllPublicationsSQL).Scan(&hasSchema, &hasPublications)
-	if err != nil || !hasSchema && !hasPublications {
+	if err != nil {
+		return err
+	} else if !hasSchema && !hasPublications {
+		return resetIdentities(ctx, conn, report)
+	}
+	if err := deactivateCapture(ctx, conn, capture.DeactivateSQL()+capture.KeepGrantTriggerSQL, hasSchema); err != nil {
 		return err
 	}
-	// A running command holds no lock on the functions that its event triggers are about to call.
-	if err := runScript(ctx, conn, wrapInTransaction(capture.DeactivateSQL())); err != nil {
+	resetErr := resetIdentities(ctx, conn, report)
+	if err := deactivateCapture(ctx, conn, capture.DeactivateSQL(), hasSchema); err != nil {
+		return err
+	}
+	return cmp.Or(dropSchema(ctx, conn, report, hasSchema), resetErr)
+}
+
+// deactivateCapture runs a script that drops event triggers. A running command holds no lock on the functions that those are about to call, so it waits for such commands.
+func deactivateCapture(ctx context.Context, conn *pgx.Conn, script string, hasSchema bool) error {
+	if err := runScript(ctx, conn, wrapInTransaction(script)); err != nil {
 		return fmt.Errorf("drop the event triggers and publications: %w", err)
+	} else if !hasSchema {
+		return nil
 	}
-	if hasSchema {
-		if err := waitForRunningDDL(ctx, conn); err != nil {
-			return fmt.Errorf("dropped the slots, event triggers and publications, but not the schema slipstream: %w", err)
-		}
+	if err := waitForRunningDDL(ctx, conn); err != nil {
+		return fmt.Errorf("dropped the slots and publications and stopped capture, but kept the schema slipstream: %w", err)
 	}
+	return nil
+}
+
+func dropSchema(ctx context.Context, conn *pgx.Conn, report *TeardownReport, hasSchema bool) error {
 	if err := runScript(ctx, conn, wrapInTransaction(capture.RejectRunningDumpSQL()+capture.UninstallSQL()+`
 		DO $$ BEGIN DROP SCHEMA IF EXISTS slipstream; EXCEPTION WHEN dependent_objects_still_exist THEN NULL; END $$;`)); err != nil {
 		return fmt.Errorf("drop the schema slipstream: %w", err)
 	}
-	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM pg_depend d
+	err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM pg_depend d
 		WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('slipstream')
 		  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (d.classid, d.objid, 'e')) ORDER BY 1)`).Scan(&report.KeptObjects)
 	report.DroppedSchema, report.DroppedPublications = hasSchema && len(report.KeptObjects) == 0, true

@@ -35,6 +35,8 @@ const (
 	// A writer waits for at most identityLockTimeout and the duration of the change.
 	identityLockTimeout = 30 * time.Millisecond
 	holderPollInterval  = 5 * time.Millisecond
+	// identityLockClass is "slid" in ASCII, and the first key of the locks of sql/primary_grant_lock.sql.
+	identityLockClass = "1936484708"
 )
 
 // briefLockSettings release the lock before the commit is on disk. A commit that is lost in a crash is repeated.
@@ -53,6 +55,7 @@ func expandIdentity(script, eligibility string) string {
 		"/* eligibility under DEFAULT */", strings.ReplaceAll(eligibility, "c.relreplident", "'d'::text"),
 		"/* is identity marker */", "classoid = 'pg_catalog.pg_class'::regclass AND objsubid = -1 AND description = "+marker,
 		"/* identity marker */", marker, "/* identity lock timeout */", identityLockTimeout.String(),
+		"/* identity lock class */", identityLockClass,
 	).Replace(script)
 }
 
@@ -117,6 +120,18 @@ func ListIdentityChoices(ctx context.Context, primary *pgx.Conn, policy KeylessP
 	return choices, nil
 }
 
+// KeepGrantTriggerSQL follows DeactivateSQL in its transaction. Until the next DeactivateSQL, GRANT and REVOKE wait for ResetReplicaIdentity.
+// It does nothing if the installed functions cannot provide that.
+const KeepGrantTriggerSQL = `
+DO $$ BEGIN
+	IF to_regproc('slipstream.exclude_identity_changes') IS NOT NULL THEN
+		CREATE EVENT TRIGGER "0_slipstream_ddl_command_start" ON ddl_command_start WHEN TAG IN ('GRANT', 'REVOKE') EXECUTE FUNCTION slipstream.prepare_command();
+		ALTER EVENT TRIGGER "0_slipstream_ddl_command_start" ENABLE ALWAYS;
+	END IF;
+EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+	NULL;
+END $$;`
+
 // ResetReplicaIdentity undoes UpdateReplicaIdentity after DeactivateSQL. The table keeps FULL if a publication of the user's needs that.
 // The error can wrap ErrTableBusy.
 func ResetReplicaIdentity(ctx context.Context, primary *pgx.Conn, tableOID uint32) error {
@@ -127,6 +142,9 @@ func ResetReplicaIdentity(ctx context.Context, primary *pgx.Conn, tableOID uint3
 			identity "char";
 		BEGIN
 			IF table_oid IS NOT NULL THEN
+				SET LOCAL lock_timeout = '200ms'; -- This wait delays only GRANT and REVOKE.
+				PERFORM pg_advisory_xact_lock(`+identityLockClass+`, key) FROM unnest(ARRAY[table_oid::oid::integer, 0]) key;
+				SET LOCAL lock_timeout = %d;
 				EXECUTE format('ALTER TABLE ONLY %%s SET WITHOUT OIDS', table_oid); -- It only takes the lock.
 				SELECT expected INTO identity FROM (%s) i WHERE present = 'f';
 			END IF;
@@ -136,7 +154,7 @@ func ResetReplicaIdentity(ctx context.Context, primary *pgx.Conn, tableOID uint3
 			IF identity IS NOT NULL THEN
 				EXECUTE format('COMMENT ON COLUMN %%s.ctid IS NULL', table_oid);
 			END IF;
-		END $reset$;`, tableOID, query)))
+		END $reset$;`, tableOID, identityLockTimeout.Milliseconds(), query)))
 }
 
 // runWithBriefLock runs statements that need the ACCESS EXCLUSIVE lock of a table, in one transaction and one message.

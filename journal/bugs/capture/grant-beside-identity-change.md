@@ -7,6 +7,7 @@ The same held for a user's command that removed a key, and for a `GRANT` on Slip
 
 **Fix.** The change takes an exclusive advisory lock for the table. At its start, a `GRANT` or `REVOKE` takes the shared one for each named table whose identity is changing or can change.
 Beyond 32 tables, or with over 20,000 characters of text, it takes one lock that only relays observe. A `GRANT` on Slipstream's objects waits for the set-up's lock.
+`teardown` keeps an event trigger for those two commands until it has reset the identities.
 
 | Rejected, by reading | Why |
 |---|---|
@@ -14,9 +15,9 @@ Beyond 32 tables, or with over 20,000 characters of text, it takes one lock that
 | `ACCESS SHARE` on the named tables | It adds waits and deadlocks with users' own table locks. |
 | Only the first tables in the relay's order | A wrong guess: a relay shuffles them. |
 
-**Test.** `TestGrantWaitsForAnIdentityChange`.
+**Tests.** `TestGrantWaitsForAnIdentityChange`, `TestGrantSucceedsBesideTeardown`.
 
 **Cost.** 200 `GRANT`s took 39 to 45 ticks of CPU time instead of 24 to 26, in three runs each on a loaded machine: about 0.9 ms more for each.
 
-**Still open.** `teardown` resets identities after it has dropped the event triggers (`TestKnownIssueGrantFailsBesideTeardown`).
+**Still open.** A `teardown` that is repeated for a busy table has no event trigger left.
 A user's command that removes a key does not wait for a `GRANT` that has already started, so those two can still meet within the `GRANT`'s own duration.

@@ -2,8 +2,8 @@
 -- "tuple concurrently updated" if another transaction has updated that row, as a change of the replica identity does.
 -- So both take an advisory lock for the table: the change an exclusive one, and the GRANT a shared one before it reads the row.
 
--- The first key of those locks is "slid" in ASCII.
-CREATE OR REPLACE FUNCTION slipstream.get_identity_lock_class() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT 1936484708';
+-- The first key of those locks.
+CREATE OR REPLACE FUNCTION slipstream.get_identity_lock_class() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT /* identity lock class */';
 
 -- Keeps GRANT away from the table until this transaction ends. Returns false if another transaction has begun one. It does not wait.
 CREATE OR REPLACE FUNCTION slipstream.try_exclude_grants(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
