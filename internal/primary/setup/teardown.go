@@ -99,6 +99,7 @@ func dropObjects(ctx context.Context, conn *pgx.Conn, report *TeardownReport) er
 		return resetIdentities(ctx, conn, report)
 	}
 	if err := deactivateCapture(ctx, conn, capture.DeactivateSQL()+capture.KeepGrantTriggerSQL, hasSchema); err != nil {
+		_ = runScript(ctx, conn, wrapInTransaction(capture.DeactivateSQL())) // If this fails too, the next teardown drops the trigger.
 		return err
 	}
 	resetErr := resetIdentities(ctx, conn, report)
