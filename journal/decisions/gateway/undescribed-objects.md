@@ -18,4 +18,4 @@ A catalog is refused while it lacks an object, except `pg_am`, `pg_language`, `p
 
 **Left out.** `pg_database`: each `CREATE DATABASE` in the cluster would capture all roles again.
 
-**Cost.** Each heartbeat reads 14 small catalogs: COST. A new object of these kinds causes one capture of the roles.
+**Cost.** Each heartbeat reads 15 small catalogs on PostgreSQL 18, which took 0.34 ms (best of 300 calls) with PostGIS and btree_gist. A new object of these kinds causes one capture of the roles.
