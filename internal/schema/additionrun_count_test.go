@@ -37,16 +37,7 @@ func (p *pair) runJoinedLoop(template string) int {
 
 // applyJoinedPayloads is runJoinedLoop for a transaction that has committed.
 func (p *pair) applyJoinedPayloads() int {
-	t := p.t
-	inserts, err := pgclient.QueryRows(t.Context(), p.primary, pgx.RowTo[[]byte], `SELECT data
-			FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`)
-	p.must(err)
-	var payloads [][]byte
-	for _, encoded := range inserts {
-		message, err := pglogrepl.Parse(encoded)
-		p.must(err)
-		payloads = append(payloads, message.(*pglogrepl.InsertMessage).Tuple.Columns[1].Data)
-	}
+	t, payloads := p.t, p.readPayloads()
 	const versionSQL = "SELECT version FROM slipstream.catalog_version"
 	earlierVersion := pgtest.QueryValue[int](t, p.store, versionSQL)
 	p.must(pgx.BeginFunc(t.Context(), p.store, func(pgx.Tx) error {
@@ -54,4 +45,17 @@ func (p *pair) applyJoinedPayloads() int {
 		return err
 	}))
 	return pgtest.QueryValue[int](t, p.store, versionSQL) - earlierVersion
+}
+
+// readPayloads consumes the log.
+func (p *pair) readPayloads() (payloads [][]byte) {
+	inserts, err := pgclient.QueryRows(p.t.Context(), p.primary, pgx.RowTo[[]byte], `SELECT data
+			FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`)
+	p.must(err)
+	for _, encoded := range inserts {
+		message, err := pglogrepl.Parse(encoded)
+		p.must(err)
+		payloads = append(payloads, message.(*pglogrepl.InsertMessage).Tuple.Columns[1].Data)
+	}
+	return payloads
 }

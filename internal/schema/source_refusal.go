@@ -63,11 +63,12 @@ func (e *RejectedRowError) isUndelivered() bool {
 	return isServerError && serverError.Code == storedvalue.RoundedTextCode || errors.As(e, &change.InexactRowError{})
 }
 
-// hasOnlyInexactShapesSQL tests whether an inexact row of table $1 must have a PostGIS value, which a copy transfers or refuses.
-const hasOnlyInexactShapesSQL = `SELECT (bool_or(typname IN ('geometry', 'geography')) AND NOT bool_or(oid = 'xml'::regtype)) IS TRUE
+// canCopyInexactRowSQL tests whether an inexact row of table $1 must have a value that a copy transfers or refuses: one of PostGIS or, if $2
+// says that the source is the WAL decoder, the default of an xml column. On pgoutput every written xml value is inexact.
+const canCopyInexactRowSQL = `SELECT CASE WHEN bool_or(oid = 'xml'::regtype) THEN $2 ELSE bool_or(typname IN ('geometry', 'geography')) IS TRUE END
 	FROM slipstream.list_contained_types($1) JOIN pg_type USING (oid)`
 
-const inexactShapeDetail = "no relay can deliver a PostGIS solid or a point with NaN coordinates"
+const inexactShapeDetail = "no relay can deliver a PostGIS solid, a point with NaN coordinates, or the declaration in an xml default that precedes it"
 
 // resolveUndeliveredRow refuses or copies the table, and names the column if its type is the cause.
 func (s session) resolveUndeliveredRow(ctx context.Context, rejected *RejectedRowError, source Source) error {
@@ -82,7 +83,7 @@ func (s session) resolveUndeliveredRow(ctx context.Context, rejected *RejectedRo
 	case refusal != "":
 		return s.refuseTable(ctx, rejected.Table, tablestate.CauseUndecodableType, refusal)
 	case errors.As(rejected, &change.InexactRowError{}):
-		if needsCopy, err := pgclient.QueryValue[bool](ctx, s.conn, hasOnlyInexactShapesSQL, storeOID); err != nil {
+		if needsCopy, err := pgclient.QueryValue[bool](ctx, s.conn, canCopyInexactRowSQL, storeOID, source == SourceWAL); err != nil {
 			return err
 		} else if !needsCopy {
 			return s.refuseTable(ctx, rejected.Table, tablestate.CauseValue, rejected.Error())

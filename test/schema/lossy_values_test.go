@@ -165,3 +165,34 @@ func TestValueOfUnknownTypeIsExactOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// The relay starts after the column was added, so it reads the default through a query.
+func TestKeylessDeleteOfRowOlderThanXMLDefault(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", AllowsRepairs: true, Fixture: `
+		CREATE TABLE document (number int); INSERT INTO document VALUES (1);
+		ALTER TABLE document ADD body xml DEFAULT '<?xml version="1.0"?><a/>'; INSERT INTO document VALUES (1, '<a/>');
+		CREATE TABLE note AS SELECT 1 AS number; ALTER TABLE note ADD body xml DEFAULT '<a/>', ADD parts xml[] DEFAULT '{<a/>,b}'`})
+	store := c.ConnectStore(t, 0)
+	expectedGenerations := pgtest.QueryValue[int](t, store, sumGenerationsSQL)
+	c.ExecPrimary(t, "UPDATE note SET number = 2")
+	checkExact(t, c, "SELECT note::text FROM note", "is not replicated")
+	if actual := pgtest.QueryValue[int](t, store, sumGenerationsSQL); actual != expectedGenerations {
+		t.Errorf("a default without a declaration had a table copied: the sum of generations is %d, expected %d", actual, expectedGenerations)
+	}
+	c.ExecPrimary(t, "DELETE FROM document WHERE body::text LIKE '<?xml%'")
+	checkExact(t, c, "SELECT body::text FROM document", "is not replicated")
+}
+
+func TestKnownIssueKeylessDeleteIgnoresNewlineOfXMLDefault(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", Fixture: `CREATE TABLE document (number int); INSERT INTO document VALUES (1);
+		ALTER TABLE document ADD body xml DEFAULT E'\n<a/>'; INSERT INTO document VALUES (1, '<a/>')`})
+	c.ExecPrimary(t, "DELETE FROM document WHERE body::text <> '<a/>'")
+	c.WaitUntilCaughtUp(t)
+	var err error
+	if actual := pgtest.QueryValue[string](t, connectReplica(t, c), "SELECT body::text FROM document"); actual != "<a/>" {
+		err = fmt.Errorf("the replica has kept %q, expected <a/>", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "A keyless delete can ignore a newline in an xml default", "the replica has kept", err)
+}

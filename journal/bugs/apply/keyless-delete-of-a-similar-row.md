@@ -14,11 +14,14 @@ Running ahead is safe only if a statement's effect does not depend on the commit
 reads a generated column's unchanged inputs, for the primary to confirm, took no lock. It now does. That case needs a commit between two pipelined statements, and has no test of its own.
 An update without an assignment writes nothing, and every other statement locks the rows that it reads or only reads ahead.
 
-## Two more causes
+## Three more causes
 
 - **pgoutput sends an old `xml` value without its declaration.** Of two seeded rows that differed only in it, the replica deleted the wrong one. Found by reading.
   The relay now has the table copied. That also hits a table with a key and `REPLICA IDENTITY FULL`, because pgoutput does not say whether there is a key.
+- **So does a query of `attmissingval`,** by which the WAL decoder reads a default that precedes its relay. The old value of a row from before that column then matched its twin. Found by reading.
+  No function returns those bytes without a superuser, so the decoder compares the sizes, and such a row has its table copied. A lost leading newline is too short to show:
+  the delete then misses, which also causes a copy, unless the table has the same row without that newline. That case is open.
 - **A vacuum between two scans.** The tester once saw a delete affect 5,624 of 5,625 rows. The statement scanned for `xmax = 0` and then for `xmax <> 0`, and a vacuum can clear
   an aborted `xmax` in between. Beside `VACUUM FREEZE`, the test's delete found 0 of 20,000 rows. The second scan now has no such condition.
 
-**Tests.** `TestKeylessDeleteTakesNoRowWithEqualText`, `TestKeylessDeleteOfXMLOnPgoutputTakesItsOwnRow` and `TestKeylessDeleteFindsRowsWhoseXmaxIsCleared`.
+**Tests.** `TestKeylessDeleteTakesNoRowWithEqualText`, `TestKeylessDeleteOfXMLOnPgoutputTakesItsOwnRow`, `TestKeylessDeleteOfRowOlderThanXMLDefault` and `TestKeylessDeleteFindsRowsWhoseXmaxIsCleared`.

@@ -56,6 +56,8 @@ The noise exceeds the first difference. Timed alone, renumbering takes 0.65 ms f
 The differential test compares `pg_type` and each result's type OIDs with a standby's. It also passed with a primary whose counter started at 3,000,000,000. With one at 2^30, in the
 store's own range, it passed without those two comparisons.
 
-## Open
+## A range's cached collation
 
-- Not tested: the type cache keeps a range's collation and comparison function. If one session creates those, uses the range, rolls back and creates all again, that entry is outdated.
+The type cache keeps a range's collation and comparison function. If one session creates those, uses the range, rolls back and creates all again, that entry has the first collation's OID.
+That is harmless: `CREATE COLLATION` loads the locale into a cache that the session never clears, and both attempts have one definition. `TestRangeKeepsItsCollationAfterRollback` checks it.
+A store never reuses such an OID, so an outdated entry could at worst fail its lookup.

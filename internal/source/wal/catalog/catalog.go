@@ -34,6 +34,8 @@ type MissingValue struct {
 	Stored []byte
 	// Sent is the send format with its length, from a query.
 	Sent []byte
+	// IsInexact is set if Sent can differ from the stored value.
+	IsInexact bool
 	// Definitions are those with which Sent was written.
 	Definitions *sentDefinitions
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -135,15 +136,23 @@ func (c *Catalog) readMissingValues(ctx context.Context, conn *pgx.Conn) error {
 	rows, _ = conn.Query(ctx, `
 		SELECT attrelid, attnum, CASE WHEN atttypid <> ALL ($1) THEN NULL
 			WHEN (SELECT typsend::oid = 0 OR `+storedvalue.ArrayCondition+` FROM pg_type t WHERE oid = atttypid)
-				THEN array_send(attmissingval::text::text[]) ELSE anyarray_send(attmissingval) END
+				THEN array_send(attmissingval::text::text[]) ELSE anyarray_send(attmissingval) END,
+			pg_column_size(attmissingval), pg_column_compression(attmissingval) IS NOT NULL, EXISTS (
+				WITH RECURSIVE level(oid) AS (SELECT atttypid UNION SELECT greatest(typbasetype, typelem) FROM level JOIN pg_type USING (oid))
+				SELECT FROM level WHERE oid = 'xml'::regtype)
 		FROM pg_attribute WHERE attmissingval IS NOT NULL`, typeOIDs)
 	var relation uint32
 	var number int16
 	var sent []byte
-	_, err = pgx.ForEachRow(rows, []any{&relation, &number, &sent}, func() error {
+	var storedSize int
+	var isCompressed, isXML bool
+	_, err = pgx.ForEachRow(rows, []any{&relation, &number, &sent, &storedSize, &isCompressed, &isXML}, func() error {
+		// xml_send drops or rewrites a declaration, which has more bytes than the headers and the padding of a stored value can add.
+		const maxSizeDifference = 16
+		isInexact := isXML && (isCompressed || storedSize > len(sent)+maxSizeDifference || bytes.Contains(sent, []byte("<?xml")))
 		for attribute := range v.findRows(attributeRelation, relation) {
 			if c.getInt16(attribute, attributeNumber) == number {
-				attribute.Missing = &MissingValue{Sent: slices.Clone(sent[min(arrayHeaderSize, len(sent)):])}
+				attribute.Missing = &MissingValue{Sent: slices.Clone(sent[min(arrayHeaderSize, len(sent)):]), IsInexact: isInexact}
 			}
 		}
 		return nil

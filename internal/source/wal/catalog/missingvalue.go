@@ -27,7 +27,7 @@ func (c *Catalog) recordSentDefinitions() {
 		if missing := attribute.Missing; missing != nil && len(missing.Sent) > 0 && missing.Definitions == nil {
 			definitions := &sentDefinitions{map[uint32]map[string]uint32{}, map[uint32][]int{}}
 			_, _ = translator{v, definitions, true}.appendValue(nil, c.getOID(attribute, attributeType), missing.Sent) // translateSentValue reports the error.
-			attribute.Missing, c.state = &MissingValue{Sent: missing.Sent, Definitions: definitions}, nil
+			attribute.Missing, c.state = &MissingValue{Sent: missing.Sent, IsInexact: missing.IsInexact, Definitions: definitions}, nil
 		}
 	}
 	c.committed = nil
@@ -35,7 +35,9 @@ func (c *Catalog) recordSentDefinitions() {
 
 // translateSentValue returns missing.Sent as the view's definition of its type sends it.
 func (v *view) translateSentValue(oid uint32, missing *MissingValue) (change.Value, error) {
-	if missing.Definitions == nil || len(missing.Definitions.Labels)+len(missing.Definitions.Attributes) == 0 {
+	if missing.IsInexact {
+		return nil, fmt.Errorf("%w: xml_send has changed the declaration of the default with which the column was added", datum.ErrInexact)
+	} else if missing.Definitions == nil || len(missing.Definitions.Labels)+len(missing.Definitions.Attributes) == 0 {
 		return missing.Sent, nil
 	}
 	return translator{v, missing.Definitions, false}.appendValue(nil, oid, missing.Sent)
