@@ -196,3 +196,14 @@ func TestKnownIssueKeylessDeleteIgnoresNewlineOfXMLDefault(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, "A keyless delete can ignore a newline in an xml default", "the replica has kept", err)
 }
+
+// Once received, the old key of the delete is that of the other row.
+func TestKeyWithEmptyDimensionIdentifiesItsOwnRow(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `
+		CREATE TABLE routine (argument_types oid[] PRIMARY KEY, name text); INSERT INTO routine VALUES (''::oidvector::oid[], 'cast'), ('{}', 'literal')`})
+	const query = "SELECT array_agg(name ORDER BY name)::text FROM routine"
+	checkExact(t, c, query, "is not replicated")
+	c.ExecPrimary(t, "DELETE FROM routine WHERE name = 'cast'")
+	checkExact(t, c, query, "is not replicated")
+}
