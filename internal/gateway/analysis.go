@@ -88,7 +88,10 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 		defer b.queueSavepointRollback()
 	}
 	queue(s.makeAnalysis(requirements.analysisRefusal == nil))
-	b.requests[len(b.requests)-1].requirements, prepared.analysisRequirements = requirements, requirements
+	b.requests[len(b.requests)-1].requirements = requirements
+	if prepared != unknownStatement { // All sessions share that one.
+		prepared.analysisRequirements = requirements
+	}
 }
 
 // raiseToAnalysisRequirement precedes an execution of prepared. The check of a domain can state a requirement while the store parses
