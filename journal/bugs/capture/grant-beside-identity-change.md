@@ -17,7 +17,7 @@ Beyond 32 tables, or with over 20,000 characters of text, it takes one lock that
 
 **Tests.** `TestGrantWaitsForAnIdentityChange`, `TestGrantSucceedsBesideTeardown`.
 
-**Cost.** 200 `GRANT`s took 39 to 45 ticks of CPU time instead of 24 to 26, in three runs each on a loaded machine: about 0.9 ms more for each.
+**Cost.** In three alternating runs on a loaded machine, 400 `GRANT`s took 58 to 67 ticks of CPU time instead of 47 to 51: about 0.3 ms more for each.
 
 **Still open.** A `teardown` that is repeated for a busy table has no event trigger left.
 A user's command that removes a key does not wait for a `GRANT` that has already started, so those two can still meet within the `GRANT`'s own duration.

@@ -12,7 +12,8 @@ Names resolve by the user's `search_path` alone. Any `SECURITY DEFINER` function
 
 **Tests.** `TestCommandsAreFoundInEveryKindOfText`; `TestFirstStatementOfRandomText` generates 300 statements that the server accepts.
 
-**Cost.** None that three runs could show: 200 `ALTER TABLE` took 93 to 122 ticks, and 101 to 103 before.
+**Cost.** In three alternating runs on a loaded machine, 400 `ALTER TABLE` took 206 to 265 ticks of CPU time, and 173 to 240 before.
+A first version also searched Slipstream's own frames for function names, which doubled the time of a `GRANT`.
 A role that may execute such a function can put its name and another's table into a statement that a function runs. Replicas then copy that table.
 
 **What remains, by reading.** An extension's script before version 18 has no text in the call stack. `UESCAPE`, and a command above 64 kB, are not read.

@@ -57,10 +57,16 @@ END $$;
 -- At least the user's functions that the call stack names. Its wording and its quotation marks depend on lc_messages.
 CREATE OR REPLACE FUNCTION slipstream.list_running_functions(call_stack text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    frames constant text := CASE WHEN octet_length(call_stack) > 40000 THEN left(call_stack, 5000) || ' ' || right(call_stack, 5000) ELSE call_stack END;
-    names constant name[] := regexp_split_to_array(frames, '[^\w$]+')
-        || ARRAY(SELECT replace(parts[1], '""', '"') FROM regexp_matches(frames, '"((?:[^"\n]|"")+)"', 'g') parts);
+    frames text := CASE WHEN octet_length(call_stack) > 40000 THEN left(call_stack, 5000) || chr(10) || right(call_stack, 5000) ELSE call_stack END;
+    names name[];
 BEGIN
+    -- Most commands have only Slipstream's own frames.
+    SELECT string_agg(line, chr(10)) INTO frames FROM string_to_table(frames, chr(10)) line WHERE strpos(line, 'slipstream.') = 0;
+    IF frames IS NULL THEN
+        RETURN '{}';
+    END IF;
+    names := regexp_split_to_array(frames, '[^\w$]+')
+        || ARRAY(SELECT replace(parts[1], '""', '"') FROM regexp_matches(frames, '"((?:[^"\n]|"")+)"', 'g') parts);
     RETURN ARRAY(SELECT oid FROM (SELECT oid, pronamespace FROM pg_proc WHERE proname = ANY (names) OFFSET 0) named
         WHERE oid >= 16384 AND pronamespace <> 'slipstream'::regnamespace);
 END $$;
