@@ -50,15 +50,16 @@ func (s *session) hasDatabaseEncoding(c *connection) bool {
 
 // exportStatement takes a statement of PREPARE whose version is new. sql is its whole query string, whose other commands must not run again.
 func (s *session) exportStatement(c *connection, name, version, sql string) error {
-	present, own := c.statements[name], s.statements.byName[name]
-	if present.version == "" && own != nil && own.isFromSQL() && strings.Contains(sql, own.text) {
-		present.version = version // It is the one that the router has seen or restored.
-		c.statements[name] = present
-		return nil
-	}
 	commands := slices.DeleteFunc(statement.FindPreparedUse(sql, s.getDialect()).Commands, func(command statement.PreparedCommand) bool {
 		return command.Action != statement.ActionPrepare || truncateName(command.Name) != name
 	})
+	present, own := c.statements[name], s.statements.byName[name]
+	isOwn := func(command statement.PreparedCommand) bool { return own != nil && own.isFromSQL() && strings.TrimSpace(command.Text) == strings.TrimSpace(own.text) }
+	if present.version == "" && slices.ContainsFunc(commands, isOwn) { // It is the one that the router has seen or restored.
+		present.version = version
+		c.statements[name] = present
+		return nil
+	}
 	if len(commands) != 1 {
 		return errors.New("the command that has prepared a statement is unknown")
 	}

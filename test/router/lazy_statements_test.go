@@ -197,6 +197,8 @@ func testCodeReplacesStatement(t *testing.T, f *fleet) {
 		c.expect(fmt.Sprintf("DO 'BEGIN DEALLOCATE replaced; PREPARE replaced AS SELECT %d; END'", value), "I")
 		c.expect("EXECUTE replaced; "+onReplica, fmt.Sprint(value, " t I"))
 	}
+	c.expect("BEGIN; PREPARE extended AS SELECT 1; DO 'BEGIN DEALLOCATE extended; PREPARE extended AS SELECT 12; END'; COMMIT", "I")
+	c.expect("EXECUTE extended; "+onReplica, "12 t I")
 	c.expect("DO 'BEGIN DEALLOCATE replaced; END'", "I")
 	c.expect("EXECUTE replaced", "!26000 I")
 
