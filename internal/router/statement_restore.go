@@ -91,10 +91,10 @@ func (e *exchange) prepareSegment() error {
 }
 
 // answerDescribe handles the first unsent message if it describes a statement without a result. PostgreSQL answers that without
-// an analysis, and so also for an invalid statement or in a failed transaction.
+// an analysis, and so also for an invalid statement. It also does in a failed transaction, which a gateway does not.
 func (e *exchange) answerDescribe() (isAnswered bool, err error) {
 	tracker, message := &e.session.span.statements, e.unsent[:pgwire.GetMessageSize(e.unsent)]
-	if message[0] != 'D' {
+	if message[0] != 'D' || e.connection.backend == nil && tracker.status == 'E' && !tracker.hasExecuted {
 		return false, nil
 	}
 	described := tracker.find(tracker.readMessage(message).statementName)
@@ -297,8 +297,14 @@ func (t *statementTracker) findUsesInSQL(messages []byte) (executedNames []strin
 		}
 		mayUseAny = mayUseAny || use.MayUseAny
 		for _, command := range use.Commands {
-			if command.Action == statement.ActionExecute && command.Name != "" && message[0] == 'Q' {
-				executedNames = append(executedNames, truncateName(command.Name))
+			name := truncateName(command.Name)
+			executed := t.find(name)
+			if command.Action != statement.ActionExecute || name == "" || executed == nil {
+				continue
+			}
+			mayUseAny = mayUseAny || executed.use.MayUseAny || len(executed.use.Commands) > 0
+			if message[0] == 'Q' {
+				executedNames = append(executedNames, name)
 			}
 		}
 	}

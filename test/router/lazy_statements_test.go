@@ -148,7 +148,11 @@ func testSQLFindsUnrestoredStatements(t *testing.T, f *fleet) {
 	c.expect("BEGIN; SELECT 1 / 0", "!22012 E")
 	c.expect("ROLLBACK; EXECUTE named", "value I")
 	other.expect("SELECT 1", "1 I")
-	c.expect("SELECT statement FROM pg_prepared_statements WHERE name = 'named'", "SELECT 'value' I")
+	const listSQL = "SELECT statement FROM pg_prepared_statements WHERE name = 'named'"
+	c.expect(listSQL, "SELECT 'value' I")
+	c.prepare("list", listSQL)
+	other.expect("SELECT 1", "1 I")
+	c.expect("EXECUTE list", "SELECT 'value' I")
 }
 
 func testEncodedNameIsRemoved(t *testing.T, f *fleet) {

@@ -254,6 +254,12 @@ func (e *episode) compareQuery(pair *sessionPair, sql string) error {
 }
 
 func (e *episode) compareGroup(pair *sessionPair, messages ...pgproto3.FrontendMessage) error {
+	if pair.status == 'E' && !e.hasPrimary { // PostgreSQL then describes a statement without a result, and a gateway does not.
+		messages = slices.DeleteFunc(slices.Clone(messages), func(message pgproto3.FrontendMessage) bool {
+			_, isDescribe := message.(*pgproto3.Describe)
+			return isDescribe
+		})
+	}
 	e.record("%d: %s", pair.index, formatMessages(messages))
 	pair.routed.send(messages...)
 	pair.direct.send(messages...)
@@ -270,7 +276,8 @@ func (e *episode) compareGroup(pair *sessionPair, messages ...pgproto3.FrontendM
 
 func (e *episode) compareTranscripts(pair *sessionPair, actual, expected transcript) error {
 	// In a failed transaction, PostgreSQL and a gateway make their checks in different orders.
-	if pair.status == 'E' && actual.errorCode != "" && (actual.errorCode == pgerrcode.InFailedSQLTransaction || expected.errorCode == pgerrcode.InFailedSQLTransaction) {
+	if pair.status == 'E' && actual.errorCode != "" && expected.errorCode != "" &&
+		(actual.errorCode == pgerrcode.InFailedSQLTransaction || expected.errorCode == pgerrcode.InFailedSQLTransaction) {
 		actual.text = strings.Replace(actual.text, "!"+actual.errorCode, "!"+expected.errorCode, 1)
 	}
 	if actual.text != expected.text || actual.status != expected.status {

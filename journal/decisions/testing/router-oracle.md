@@ -18,3 +18,5 @@ a lost statement, a read that waited for an unrelated lock, and closed cursors t
 - `ORDER BY` did not fix which rows precede an error, because the plans differ.
 - A gateway and PostgreSQL make some checks in different orders: in a failed transaction, for a write in a `READ ONLY` one, and for the arguments of an empty statement. The test avoids or equates those.
   It also omits `DISCARD ALL` beside another statement, which a gateway accepts, and `COMMIT AND CHAIN` after an error, where PostgreSQL forgets `READ ONLY`.
+
+Six further seeds of 250 steps on the fixed router, 40,500 steps in all, showed one difference twice: a gateway refuses the Describe of a statement without a result in a failed transaction. The test now omits that too.
