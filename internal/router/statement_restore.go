@@ -296,14 +296,14 @@ func (t *statementTracker) findUsesInSQL(messages []byte) (executedNames []strin
 			}
 		}
 		mayUseAny = mayUseAny || use.MayUseAny
-		for _, command := range use.Commands {
+		for index, command := range use.Commands {
 			name := truncateName(command.Name)
 			executed := t.find(name)
 			if command.Action != statement.ActionExecute || name == "" || executed == nil {
 				continue
 			}
 			mayUseAny = mayUseAny || executed.use.MayUseAny || len(executed.use.Commands) > 0
-			if message[0] == 'Q' {
+			if message[0] == 'Q' && !t.isRestoredInPlace(&use, index) {
 				executedNames = append(executedNames, name)
 			}
 		}

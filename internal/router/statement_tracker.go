@@ -217,9 +217,10 @@ func (t *statementTracker) listRequirements(next *pendingMessage) (unmet []requi
 	if own := t.find(next.statementName); usesStatement && own != nil && !t.hasPendingChange(next.statementName) {
 		use = own.use
 	}
-	for _, command := range use.Commands {
-		// The statements that a Query executes have been restored before its group, if that was possible.
-		if name := truncateName(command.Name); name != "" && (command.Action != statement.ActionExecute || next.messageType != 'Q') {
+	for index, command := range use.Commands {
+		// The other statements that a Query executes have been restored before its group, if that was possible.
+		isInPlace := command.Action != statement.ActionExecute || next.messageType != 'Q' || t.isRestoredInPlace(&use, index)
+		if name := truncateName(command.Name); name != "" && isInPlace {
 			require(name, command.Action == statement.ActionExecute)
 		}
 	}
@@ -232,6 +233,12 @@ func (t *statementTracker) listRequirements(next *pendingMessage) (unmet []requi
 		require(next.statementName, usesStatement)
 	}
 	return unmet
+}
+
+// isRestoredInPlace reports whether an EXECUTE in a Query needs no savepoint, because nothing of the Query would run after its
+// restoration has failed. Outside a transaction block, the router's commands would become a part of the Query's implicit one.
+func (t *statementTracker) isRestoredInPlace(use *statement.PreparedUse, commandIndex int) bool {
+	return use.StartsWithExecute && commandIndex == 0 && t.status == 'T' && !t.hasExecuted
 }
 
 func (t *statementTracker) hasPendingChange(name string) bool {

@@ -28,6 +28,8 @@ type PreparedUse struct {
 	Commands []PreparedCommand
 	// MayUseAny is set if it may use statements that Commands does not name.
 	MayUseAny bool
+	// StartsWithExecute is set if the first of Commands is the first statement, and an EXECUTE.
+	StartsWithExecute bool
 }
 
 // FindPreparedUse does not tokenize sql unless that contains one of the three keywords.
@@ -35,7 +37,8 @@ func FindPreparedUse(sql string, dialect Dialect) (use PreparedUse) {
 	if !containsPreparedKeyword(sql) {
 		return use
 	}
-	for s := NewScanner(sql, dialect); s.HasNext(); {
+	s := NewScanner(sql, dialect)
+	for use.StartsWithExecute = s.HasNext() && s.current.isWord("execute"); s.HasNext(); {
 		first := s.current
 		lookahead := s
 		switch {

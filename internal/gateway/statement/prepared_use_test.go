@@ -18,6 +18,7 @@ func TestFindPreparedUse(t *testing.T) {
 		"EXPLAIN (COSTS off) EXECUTE a (1); CREATE TABLE t AS EXECUTE b": {Commands: []PreparedCommand{
 			{Action: ActionExecute, Name: "a"}, {Action: ActionExecute, Name: "b"}}},
 		`DEALLOCATE U&"\0061"`:                            {Commands: []PreparedCommand{{Action: ActionDeallocate}}, MayUseAny: true},
+		"; EXECUTE a":                                     {Commands: []PreparedCommand{{Action: ActionExecute, Name: "a"}}, StartsWithExecute: true},
 		"DO 'BEGIN DEALLOCATE a; END'":                    {MayUseAny: true},
 		`SELECT FROM pg_catalog."pg_prepared_statements"`: {MayUseAny: true},
 	} {
