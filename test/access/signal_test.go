@@ -58,8 +58,9 @@ func TestSessionsCanBeFoundAndSignaledAsOnThePrimary(t *testing.T) {
 			t.Errorf("%s on a superuser's session: got %q, expected 42501", call, actual)
 		}
 	}
+	// Their replacements call these as the client. The gateway imports no identifier that the original pg_export_snapshot returns.
 	c.checkReplica("", `SELECT substr(proname, 20) FROM pg_proc WHERE proname ~ '^slipstream_builtin_' AND has_function_privilege(oid, 'EXECUTE') ORDER BY 1`,
-		"pg_control_system|pg_current_snapshot|pg_get_serial_sequence|pg_stat_get_activity")
+		"pg_control_system|pg_current_snapshot|pg_export_snapshot|pg_get_serial_sequence|pg_stat_get_activity")
 	c.checkReplica("", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'slipstream_store' LIMIT 1", "42501...")
 	c.checkReplica(formatLogin("other"), "SELECT count(slipstream.get_client_info(pid)) FROM pg_stat_activity WHERE usename <> 'other'", "0")
 	c.checkSeedCount(0)
