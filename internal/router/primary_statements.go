@@ -54,7 +54,9 @@ func (s *session) exportStatement(c *connection, name, version, sql string) erro
 		return command.Action != statement.ActionPrepare || truncateName(command.Name) != name
 	})
 	present, own := c.statements[name], s.statements.byName[name]
-	isOwn := func(command statement.PreparedCommand) bool { return own != nil && own.isFromSQL() && strings.TrimSpace(command.Text) == strings.TrimSpace(own.text) }
+	isOwn := func(command statement.PreparedCommand) bool {
+		return own != nil && own.isFromSQL() && strings.TrimSpace(command.Text) == strings.TrimSpace(own.text)
+	}
 	if present.version == "" && slices.ContainsFunc(commands, isOwn) { // It is the one that the router has seen or restored.
 		present.version = version
 		c.statements[name] = present
