@@ -17,10 +17,12 @@ No message can be inserted into a Query, a `DO` block or a function. These were 
 | Insert `PREPARE` into the query's text | Not built: it cannot verify types or state them by OID, and moves the positions in errors. |
 | Split the query | Not built: it changes implicit transactions, and needs a parser that agrees with the primary's. |
 | Restore before the group, under a savepoint or in a transaction of the router's own | Chosen. After an error a stub raises that error when it is executed, so the earlier statements of the query still run. |
+| Restore in place | Chosen if `EXECUTE` starts a query inside a transaction block. A savepoint there kept the gateway from repeating later refusals. |
 | Always restore the statements of `PREPARE` | Chosen for the primary, with `lock_timeout = 1`. A replica has no such timeout for a deferred table. |
 | Replay the span with all statements after a `26000` that names one | Chosen for replicas. |
 
 What remains: on the primary, a statement of a Parse message is unknown to a function's dynamic `EXECUTE`, and to one that follows `ROLLBACK` in the same query, until a request has used it there.
+By reading, two more cases remain. `pg_prepared_statements` shows a stub's text after a failed restoration, or inside a group. And under `REPEATABLE READ`, a restoration before `LOCK t; EXECUTE x` takes the snapshot before the lock.
 
 ## Wrong guesses
 
@@ -28,9 +30,13 @@ What remains: on the primary, a statement of a Parse message is unknown to a fun
   recorded role and path first, and PostgreSQL analyzes the copy again itself.
 - An empty statement seemed the ideal stub for `DEALLOCATE` and duplicate names, because it is allowed in a failed transaction. But `EXECUTE` of it succeeds silently. It now has a wrong number of parameters.
 - The gateway's report of the router's own Close removed the statement from the session. A removal now counts only for a verified copy.
+- The export first accepted a statement whose query string contained the recorded `PREPARE`. `SELECT 12` contains `SELECT 1`, so it now compares whole commands.
 - An unknown signature was to pin the session. It need not: a client that has never seen the types cannot decode by the wrong ones.
 
 The gateway still computes its own signature, because routers of 4bb018a run beside newer replicas during an upgrade.
+
+With seed 38, `TestRouterAnswersLikeAReplica` now fails, which it does not on 4bb018a. A refusal of an earlier Bind reaches the routed client one ParseComplete later than the direct one,
+probably because the added Describe changes when the gateway reads its trace. Both get the same error.
 
 ## Cost
 
