@@ -99,7 +99,7 @@ func newPrimaryOrigin(config Config, directory string, latest *latestHistory) (*
 	return &primaryOrigin{
 		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
 		identity: stored, watermark: watermark, replicaIdentities: identities, latest: latest,
-		visibility: visibilityGate{path: filepath.Join(directory, hiddenFileName)},
+		visibility: visibilityGate{file: hiddenFile{path: filepath.Join(directory, hiddenFileName)}},
 	}, err
 }
 
@@ -232,6 +232,7 @@ func (o *primaryOrigin) Run(ctx context.Context, history change.History, after c
 	if feeding, ok := sink.(feedSink); ok && o.getIdentity().Source == SourceWAL { // On pgoutput, commitChecker waits for each commit.
 		session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 		defer session.Close()
+		defer o.visibility.file.close()
 		sink = o.visibility.attach(ctx, feeding, session)
 	}
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
@@ -282,6 +283,9 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	var run change.Run
 	if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		if run, err = primary.ReadRun(ctx, conn.PgConn()); err != nil {
+			return err
+		}
+		if err := o.visibility.readWaiters(ctx, conn); err != nil {
 			return err
 		}
 		return o.advanceWatermark(ctx, conn)

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
-	"slipstream/internal/datadir"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 )
@@ -21,7 +20,8 @@ const (
 	minSnapshotInterval = 2 * time.Millisecond
 	// stallCheckInterval is the time between two snapshots while a standby is stalled.
 	stallCheckInterval = 250 * time.Millisecond
-	hiddenFileName     = "hidden.json"
+	// unknownCommitPosition precedes every commit.
+	unknownCommitPosition change.Position = 1
 )
 
 // visibilityGate keeps a routed session from reading a commit on a replica and then missing it on the primary.
@@ -33,8 +33,7 @@ type visibilityGate struct {
 	// hasSynchronousStandby is set by the polls. The other fields belong to the goroutine of the source.
 	hasSynchronousStandby atomic.Bool
 
-	// path is that of hiddenFileName.
-	path string
+	file hiddenFile
 	run  change.Run
 	// snapshot was requested at snapshotTime. It is nil while the gate is not needed.
 	snapshot     *change.Snapshot
@@ -42,17 +41,13 @@ type visibilityGate struct {
 	// hidden has the commits that snapshot lacks, in order.
 	hidden     []hiddenCommit
 	hiddenFrom change.Position
+	// waiterXIDs is the result of readWaiters.
+	waiterXIDs []uint32
 }
 
 type hiddenCommit struct {
 	Position change.Position `json:"position"`
 	XID      uint32          `json:"xid"`
-}
-
-// savedHiddenCommits is the content of hiddenFileName, for a relay that restarts during a stall.
-type savedHiddenCommits struct {
-	Run     change.Run     `json:"run"`
-	Commits []hiddenCommit `json:"commits"`
 }
 
 func (g *visibilityGate) readSetting(ctx context.Context, conn *pgx.Conn) error {
@@ -64,20 +59,50 @@ func (g *visibilityGate) readSetting(ctx context.Context, conn *pgx.Conn) error 
 	return err
 }
 
-// attach returns sink with the gate before its commits. A later run of the primary shows all commits that it has kept.
-func (g *visibilityGate) attach(ctx context.Context, sink feedSink, session *primary.Session) feedSink {
-	if run := sink.lineage.GetRun(); run != g.run {
-		g.run, g.snapshot, g.hidden, g.hiddenFrom = run, nil, nil, 0
-		if saved := datadir.ReadHint[savedHiddenCommits](g.path); saved.Run == run && len(saved.Commits) > 0 {
-			g.hidden, g.hiddenFrom = saved.Commits, saved.Commits[0].Position
+// readWaiters precedes attach. It finds the commits that were flushed before the log began, and those that an unsynced file has lost.
+// It sees no COMMIT PREPARED, and without pg_read_all_stats no commit of another role.
+func (g *visibilityGate) readWaiters(ctx context.Context, conn *pgx.Conn) error {
+	g.waiterXIDs = nil
+	if err := g.readSetting(ctx, conn); err != nil || !g.hasSynchronousStandby.Load() {
+		return err
+	}
+	return conn.QueryRow(ctx, `SELECT ARRAY(SELECT backend_xid::text::oid FROM pg_stat_activity
+		WHERE wait_event = 'SyncRep' AND backend_xid IS NOT NULL AND datname = current_database())`).Scan(&g.waiterXIDs)
+}
+
+// restoreCommits sets hidden to the commits of run that the log can have already. Another postmaster shows all commits that it has kept.
+func (g *visibilityGate) restoreCommits(ctx context.Context, run change.Run, session *primary.Session) {
+	// A reset of the statistics changes ResetTime and ends no wait. After a crash recovery, the first snapshot shows every listed commit.
+	if run.ResetTime = 0; run != g.run {
+		g.run, g.hidden = run, g.file.readCommits(run)
+	}
+	g.snapshot = nil
+	for _, xid := range g.waiterXIDs {
+		if !slices.ContainsFunc(g.hidden, func(commit hiddenCommit) bool { return commit.XID == xid }) {
+			g.hidden = slices.Insert(g.hidden, 0, hiddenCommit{unknownCommitPosition, xid})
 		}
 	}
+	if g.hiddenFrom = 0; len(g.hidden) > 0 {
+		g.waitForCommits(ctx, session)
+		g.file.replaceCommits(run, g.hidden) // No commit may follow a torn one.
+	}
+}
+
+// attach returns sink with the gate before its commits.
+func (g *visibilityGate) attach(ctx context.Context, sink feedSink, session *primary.Session) feedSink {
+	g.restoreCommits(ctx, sink.lineage.GetRun(), session)
 	sink.lineage.HiddenFrom = g.hiddenFrom
 	sink.beforeCommit = func(record *change.Record) {
-		previous := g.hiddenFrom
-		if g.admitCommit(ctx, session, record); g.hiddenFrom != previous {
-			datadir.WriteHint(g.path, savedHiddenCommits{g.run, g.hidden})
+		previousFrom, previousSnapshot := g.hiddenFrom, g.snapshot
+		g.admitCommit(ctx, session, record)
+		switch last := len(g.hidden) - 1; {
+		case g.hiddenFrom != previousFrom:
+			g.file.replaceCommits(g.run, g.hidden)
 			sink.feed.setHiddenFrom(g.hiddenFrom)
+		case g.snapshot != previousSnapshot && g.file.hasAppendedCommits(): // This drops the visible ones.
+			g.file.replaceCommits(g.run, g.hidden)
+		case last >= 0 && g.hidden[last].Position == record.Position:
+			g.file.appendCommit(g.hidden[last])
 		}
 	}
 	return sink
@@ -100,6 +125,11 @@ func (g *visibilityGate) admitCommit(ctx context.Context, session *primary.Sessi
 			return
 		}
 	}
+	g.waitForCommits(ctx, session)
+}
+
+// waitForCommits sets hiddenFrom to the first commit that the primary does not show within maxVisibilityWait.
+func (g *visibilityGate) waitForCommits(ctx context.Context, session *primary.Session) {
 	for deadline := time.Now().Add(maxVisibilityWait); len(g.hidden) > 0 && time.Now().Before(deadline); {
 		if !notify.Sleep(ctx, minSnapshotInterval-time.Since(g.snapshotTime)) || !g.refreshSnapshot(ctx, session) {
 			break

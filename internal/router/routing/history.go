@@ -136,11 +136,8 @@ func (s *Session) CheckPrimaryHistory(origin routerlink.Point, fleet Fleet, list
 	if seen.StartTime == run.StartTime && seen.ResetTime > run.ResetTime { // A crash since its login would have ended the backend.
 		run.ResetTime = seen.ResetTime
 	}
-	if seen.IsSame(run) {
+	if seen.IsSame(run) || s.Seen.Position == 0 || s.confirmRun(run, listWitnesses(), now) {
 		return s.checkVisibility(fleet)
-	}
-	if s.Seen.Position == 0 || s.confirmRun(run, listWitnesses(), now) {
-		return nil
 	}
 	if slices.ContainsFunc(fleet, func(r Replica) bool { return r.IsServing && r.Staleness <= outageSilence && r.GetRun().IsSame(run) }) {
 		return ErrHistoryLost

@@ -43,8 +43,10 @@ func (s *Session) confirmRun(target change.Run, witnesses []Witness, now time.Ti
 	for reached := []change.Run{s.Seen.GetRun()}; len(reached) > 0; reached = reached[1:] {
 		run := reached[0]
 		if run.IsSame(target) {
+			if target.StartTime != s.Seen.StartTime { // Another postmaster shows all commits that it has kept. A reset of the statistics ends no wait.
+				s.Seen.HiddenFrom = 0
+			}
 			s.Seen.History, s.Seen.StartTime, s.Seen.ResetTime, s.SeenAt = target.History, target.StartTime, target.ResetTime, now
-			s.Seen.HiddenFrom = 0 // A later run shows all commits that it has kept.
 			return true
 		}
 		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(w Witness) bool {
