@@ -52,7 +52,14 @@ func TestRotatedSecretsNeedNoRestart(t *testing.T) {
 		replaceFile(t, tokenPath, strings.Repeat("2", 32))
 		pgtest.Exec(t, primary, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE starts_with(application_name, 'slipstream');
 			INSERT INTO item VALUES (1)`)
-		c.CompareTables(t)
+		pgtest.WaitUntil(t, "the replica has the new password and the row", func() (hasRow bool) {
+			conn, err := pgx.Connect(t.Context(), replaceLogin(t, c.Replicas[0].DSN(), primary.Config().User, "second"))
+			if err != nil {
+				return false
+			}
+			defer conn.Close(t.Context())
+			return conn.QueryRow(t.Context(), "SELECT array_agg(id) = '{1}' FROM item").Scan(&hasRow) == nil && hasRow
+		})
 		// A copy needs the admin token, and new connections to the primary and to the relay.
 		expectOutput(t, []string{"resync", "--admin-url", c.Replicas[0].AdminURL(), "--admin-token-file", tokenPath, "item"}, 0)
 

@@ -45,6 +45,9 @@ Throttling the writers was rejected: their pause lets any capture succeed. The r
 **`TestIndexBuildDoesNotStallApply`** waited to see a build that an old reader held. Builds no longer wait for readers, so it passed only by catching one of 66 ms. Holding it with one writer's lock covered only its first phase.
 The test now holds a build in each of the three phases that can wait, the last one with a lock on the index's row in `pg_index`, and applies rows and DDL in each.
 
+**`TestRotatedSecretsNeedNoRestart`** failed on both sources in a CI run beside other load. After it had changed the password, it compared the tables with the earlier one,
+which works only until the replica applies that change. It now waits for the row with the new password.
+
 **A search for further races** ran the newest tests oversubscribed on four CPUs, and then again while random processes were stopped for 50 to 450 ms. Only the second method found one:
 [a race of `resync`](../seeding/resync-beside-index-build.md). It also fails any test that expects no action of the watchdog, which continues stopped processes, so those failures are no evidence.
 Reading found two more. `TestIndexSettingsChangeWithoutARestart` read an index's failure before its job had to have run, and `TestStatusReportsASaturatedWALSender` read a sample that can lack the walsender. Both now wait.
