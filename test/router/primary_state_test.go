@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -47,6 +48,7 @@ func TestStateOnPrimary(t *testing.T) {
 		namedTest{"locked definitions", testExportBesideLockedDefinition},
 		namedTest{"failed export", testFailedExportIsCounted},
 		namedTest{"sequences", testSequenceReadersShareThePool},
+		namedTest{"invalid freshness setting", testInvalidFreshnessSettingOnPrimary},
 		namedTest{"revocations", testRevocationEndsWriter},
 	)
 }
@@ -199,6 +201,16 @@ func testFailedExportIsCounted(t *testing.T, f *fleet) {
 	}
 	f.ExecPrimary(t, "GRANT EXECUTE ON FUNCTION pg_lock_status TO PUBLIC")
 	pgtest.WaitUntil(t, "the session reads from a replica again", func() bool { return c.query(onReplica) == "t I" })
+}
+
+func testInvalidFreshnessSettingOnPrimary(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	var err error
+	if response := c.query(onPrimary("SET slipstream.max_stalenes = 0")); response == "I" {
+		err = errors.New("the assignment has succeeded")
+		c.expect(onReplica, "f I")
+	}
+	testsupport.ExpectKnownIssue(t, "The primary accepts an invalid freshness setting", "has succeeded", err)
 }
 
 func testRevocationEndsWriter(t *testing.T, f *fleet) {
