@@ -64,6 +64,8 @@ type blockUsage struct {
 	// preparedEffects holds those for which prepareForEffects has run in the current statement.
 	preparedEffects statementEffects
 	hasNamedPortal  bool
+	// attemptReferences has those of each query of a router that a repetition of the attempt would run again.
+	attemptReferences [][]statement.Reference
 	// needsCommitCheck is set if a Setting or Session since verifyBlock may have evaluated an expression.
 	needsCommitCheck bool
 	// isUnverified is set if a query was analyzed or run since verifyBlock.
@@ -134,7 +136,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 		s.checkLaterRequirement(current)
 		s.queueRoleCheck()
 	case s.canReuseBlock(current, next) && current.lease.Renew(requirement):
-		current.isRetained = false
+		current.isRetained, current.attemptReferences = false, current.attemptReferences[:0]
 		s.server.metrics.reusedSnapshots.Inc()
 		s.beginAttempt(nil)
 	default:

@@ -196,6 +196,9 @@ func (s *session) reopenBlock(previous *block, requirement snapshot.FreshnessReq
 	if current.effects |= found; s.hasError || hasGainedEffects && !s.addGainedEffects(query, found) {
 		return s.check(errChangedDefinition)
 	}
+	if !s.recheckAllowlist() {
+		return false
+	}
 	s.checkDeferredNames(true)
 	return true
 }

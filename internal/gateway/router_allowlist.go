@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -98,7 +99,7 @@ func (m *shortcutSender) getChange(server *Server) allowlist.Table {
 }
 
 // findNeeds fails the group if the allowlist cannot be read.
-func (s *session) findNeeds(next *statement.Statement) allowlist.Needs {
+func (s *session) findNeeds(references []statement.Reference) allowlist.Needs {
 	index := s.server.getAllowlist()
 	if index == nil {
 		var err error
@@ -108,29 +109,56 @@ func (s *session) findNeeds(next *statement.Statement) allowlist.Needs {
 		}
 	}
 	clientEncoding, serverEncoding := s.getEncodings()
-	next = s.resolveExecute(next)
-	needs := index.GetNeeds(next.References, clientEncoding != serverEncoding)
-	if next.HidesNames || next.Command == statement.CommandDo {
-		needs |= allowlist.MayWrite
+	needs := index.GetNeeds(references, clientEncoding != serverEncoding)
+	if s.maySearchInformationSchema() {
+		needs |= index.GetInformationSchemaNeeds(references)
 	}
 	return needs
 }
 
+var informationSchemaWord = getNameWord("information_schema")
+
+func (s *session) maySearchInformationSchema() bool {
+	return s.login.resolution.schemaWords[informationSchemaWord] || strings.Contains(string(s.router.exportedSettings), "information_schema")
+}
+
 // checkAllowlist precedes the execution of a router's forwarded statement, and reports whether it may run.
 func (s *session) checkAllowlist(next *statement.Statement) bool {
-	r, needs := &s.router, s.findNeeds(next)
-	switch {
+	next = s.resolveExecute(next)
+	needs := s.findNeeds(next.References)
+	if next.HidesNames || next.Command == statement.CommandDo {
+		needs |= allowlist.MayWrite
+	}
+	if next.Kind == statement.Query && s.attempt.state != attemptFinal {
+		current := s.block.Load()
+		current.attemptReferences = append(current.attemptReferences, next.References)
+	}
+	return s.checkNeeds(needs, next.Kind == statement.Query)
+}
+
+// recheckAllowlist precedes the repetition of an attempt on a newer snapshot, where its queries can reach other definitions.
+func (s *session) recheckAllowlist() bool {
+	for _, references := range s.block.Load().attemptReferences {
+		if !s.checkNeeds(s.findNeeds(references), true) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *session) checkNeeds(needs allowlist.Needs, isQuery bool) bool {
+	switch r := &s.router; {
 	case !r.hello.HasPrimary:
 		r.hasReadRowLocation = r.hasReadRowLocation || needs&allowlist.ReadsRowLocation != 0
 	case s.transaction.isExplicit:
 		if needs&allowlist.ReadsRowLocation != 0 {
 			s.fail(errRowLocation)
-		} else if needs&allowlist.FailsInRecovery != 0 && next.Kind == statement.Query && s.block.Load().latestEffects&catchesErrors != 0 {
+		} else if needs&allowlist.FailsInRecovery != 0 && isQuery && s.block.Load().latestEffects&catchesErrors != 0 {
 			s.fail(errHiddenRecoveryFailure)
 		}
 	case needs&(allowlist.MayWrite|allowlist.ReadsRowLocation) != 0:
 		s.fail(errMayWrite)
-	case next.Kind == statement.Query && mayReadSequence(s.block.Load().latestEffects):
+	case isQuery && mayReadSequence(s.block.Load().latestEffects):
 		s.fail(errSequenceValue)
 	case needs&allowlist.DescribesServer != 0 && needs&allowlist.ReadsPosition == 0 && r.conditions.PrefersPrimary:
 		s.fail(errDescribesServer)

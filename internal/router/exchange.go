@@ -299,6 +299,9 @@ func (e *exchange) relayResponse(message []byte) error {
 	case 'E':
 		if r.delivery.HasError = true; e.lastError.getField('C') == pgerrcode.QueryCanceled {
 			e.session.routing.NoteCancellation()
+			if e.session.isTerminated.Load() { // The router has sent that cancel request for pg_terminate_backend.
+				return cmp.Or[error](e.deliverResponses(time.Now()), errTerminated)
+			}
 		}
 	case 'N':
 		if e.pendingSize == 0 && e.signalSession(message) {

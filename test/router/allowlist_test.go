@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // applicationFixture has what an application's database usually has, and functions that only the primary can run beside it.
@@ -17,7 +18,7 @@ const applicationFixture = `
 	CREATE TYPE order_state AS ENUM ('open', 'paid');
 	CREATE DOMAIN email AS text CHECK (VALUE ~ '@');
 	CREATE TABLE customer (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped int, name text, address email, version int, comment text,
-		tenant text, profile jsonb, "update" int, created_at timestamptz DEFAULT now());
+		tenant text, profile jsonb, "update" int, system text, created_at timestamptz DEFAULT now());
 	ALTER TABLE customer DROP dropped;
 	CREATE TABLE purchase (id int PRIMARY KEY, customer_id int REFERENCES customer, state order_state, total numeric, nextval_hint int) PARTITION BY RANGE (id);
 	CREATE TABLE purchase_low PARTITION OF purchase FOR VALUES FROM (0) TO (1000);
@@ -34,6 +35,9 @@ const applicationFixture = `
 	CREATE FUNCTION get_total(customer int) RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 		DECLARE row record; result numeric := 0;
 		BEGIN FOR row IN SELECT * FROM purchase WHERE customer_id = customer LOOP result := result + row.total; END LOOP; RETURN result; END$$;
+	CREATE FUNCTION get_remark() RETURNS text STABLE LANGUAGE sql AS 'SELECT CASE WHEN id > 1 THEN name ELSE comment END FROM customer';
+	CREATE FUNCTION is_member(role_name text) RETURNS boolean STABLE LANGUAGE sql AS $$SELECT pg_has_role(role_name, 'MEMBER')$$;
+	CREATE VIEW membership AS SELECT pg_has_role(name, 'MEMBER'), has_table_privilege(name, 'SELECT') FROM customer WHERE false;
 	CREATE FUNCTION get_label(c customer) RETURNS text STABLE RETURN format('%s <%s>', c.name, c.address);
 	CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
 		EXECUTE 'UPDATE ' || TG_ARGV[0] || ' SET ' || 'value = value + 1'; RETURN NEW; END$$;
@@ -49,6 +53,7 @@ var ordinaryReads = []string{
 	"SELECT ts_rank(to_tsvector('english'::regconfig, name), plainto_tsquery('english'::regconfig, 'ada')) FROM customer",
 	"SELECT * FROM revenue", "SELECT * FROM cached_revenue", "SELECT get_total(id), c.get_label, get_tenant(), parse_number('1') FROM customer c",
 	"SELECT set_config('app.tenant', 'north', true), current_setting('search_path'), current_user, has_table_privilege('customer', 'SELECT')",
+	`SELECT "customer"."system", created_at::timestamptz(3) FROM customer`, "SELECT get_remark()", "SELECT is_member('app')", "TABLE membership",
 	"SELECT pg_advisory_unlock_all()", "SHOW TIME ZONE", "SHOW search_path", "COPY purchase_low TO STDOUT",
 }
 
@@ -125,6 +130,9 @@ func TestReplicaAllowlist(t *testing.T) {
 		namedTest{"ordinary reads", func(t *testing.T, f *fleet) { f.expectReadsOnReplicas(t, ordinaryReads) }},
 		namedTest{"statements of the primary", testStatementsOutsideTheAllowlist},
 		namedTest{"changed definitions", testAllowlistFollowsDefinitions},
+		namedTest{"repeated reads", testRepeatedReadIsCheckedAgain},
+		namedTest{"privileges by OID", testPrivilegesByOID},
+		namedTest{"information_schema in search_path", testInformationSchemaInSearchPath},
 		namedTest{"row locations", testRowLocations},
 		namedTest{"origins of columns", testColumnOrigins},
 		namedTest{"client addresses", testClientAddressOnPrimary},
@@ -170,6 +178,45 @@ func testAllowlistFollowsDefinitions(t *testing.T, f *fleet) {
 	c.expectExecution("read", "t I")
 	c.expect("CREATE OR REPLACE FUNCTION inner_read() RETURNS boolean RETURN add_if(false)", "I")
 	c.expectExecution("read", "f I")
+}
+
+// testRepeatedReadIsCheckedAgain interrupts a read with a migration, after which its function only works on the primary.
+func testRepeatedReadIsCheckedAgain(t *testing.T, f *fleet) {
+	const definition = "CREATE OR REPLACE FUNCTION get_revision() RETURNS text LANGUAGE plpgsql AS "
+	c := f.connect(t)
+	c.expect("CREATE TABLE migrated (id int PRIMARY KEY, seconds int); INSERT INTO migrated VALUES (1, 600); "+definition+"$$BEGIN RETURN 'old'; END$$", "I")
+	f.WaitUntilCaughtUp(t)
+	f.useOnly(t, 0)
+	c.sendQuery(onReplica + ", get_revision() FROM migrated WHERE pg_sleep(seconds) IS NOT NULL")
+	f.waitUntilSleeping(t, 0, c)
+	f.ExecPrimary(t, "ALTER TABLE migrated ALTER seconds TYPE bigint USING 0; "+definition+"$$BEGIN PERFORM add_if(false); RETURN 'new'; END$$")
+	c.expectResponse("the repeated read", "f new I")
+}
+
+func testPrivilegesByOID(t *testing.T, f *fleet) {
+	c := f.connect(t)
+	c.expect(`CREATE TABLE document (role_oid oid PRIMARY KEY, table_oid oid); INSERT INTO document VALUES ('app'::regrole, 'item'::regclass);
+		CREATE TABLE owned_document (role_oid oid PRIMARY KEY); INSERT INTO owned_document VALUES ('app'::regrole);
+		ALTER TABLE owned_document ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY by_owner ON owned_document USING (pg_has_role(role_oid, 'MEMBER'));
+		CREATE VIEW readable AS SELECT FROM document WHERE has_table_privilege(table_oid, 'SELECT');
+		CREATE FUNCTION count_readable() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM document WHERE has_table_privilege(table_oid, 'SELECT')$$;
+		CREATE FUNCTION is_member_of(oid) RETURNS boolean LANGUAGE sql AS $$SELECT pg_has_role($1, 'MEMBER')$$;
+		CREATE FUNCTION count_owned() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM document WHERE pg_has_role(role_oid, 'MEMBER')$$`, "I")
+	for _, sql := range []string{"SELECT count(*) FROM owned_document", "SELECT count(*) FROM readable", "SELECT count_readable()",
+		"SELECT count(*) FROM document WHERE is_member_of(role_oid)"} {
+		c.expect(sql, "1 I")
+	}
+	testsupport.ExpectKnownIssue(t, "A function can test a stored role OID on a replica", `got "0 I"`, compareResponse(c.query("SELECT count_owned()"), "1 I"))
+}
+
+func testInformationSchemaInSearchPath(t *testing.T, f *fleet) {
+	const read = onReplica + " FROM triggers WHERE trigger_name = 'audit'"
+	c := f.connect(t)
+	c.query("SET search_path = public, information_schema") // PostgreSQL 18 reports the value.
+	c.expect(read, "f I")
+	c.expect(onReplica+" FROM counter", "t I")
+	f.connect(t, "search_path=information_schema").expect(read, "f I")
 }
 
 func testRowLocations(t *testing.T, f *fleet) {

@@ -49,6 +49,14 @@ func testSignalReachesRead(t *testing.T, f *fleet) {
 	c.expectResponse("the canceled query", "!57014 I")
 	signaler.expect(fmt.Sprintf("SELECT pg_terminate_backend(%d)", c.conn.PID()), "t I")
 	c.expectResponse("the idle session", "!57P01 closed")
+
+	f.useOnly(t, 0)
+	c = f.connect(t)
+	c.sendQuery("SELECT 1; SELECT pg_sleep(600)")
+	f.waitUntilSleeping(t, 0, c)
+	f.addRoute(t, 1)
+	signaler.expect(fmt.Sprintf("SELECT pg_terminate_backend(%d)", c.conn.PID()), "t I")
+	c.expectResponse("the running query", "1 !57P01 closed")
 }
 
 func testSignalReachesWrite(t *testing.T, f *fleet) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/gateway/statement"
 )
@@ -16,7 +17,7 @@ import (
 // statement.ListReferences checks the arguments of current_setting and of the functions for privileges.
 var portableFunctions = strings.Fields(`
 	now transaction_timestamp statement_timestamp clock_timestamp timeofday age date_add date_subtract date_part date_trunc extract
-	timezone make_timestamptz overlaps in_range generate_series to_char to_date to_number to_timestamp pg_sleep pg_sleep_for pg_sleep_until
+	timezone timestamptz make_timestamptz overlaps in_range generate_series to_char to_date to_number to_timestamp pg_sleep pg_sleep_for pg_sleep_until
 	random random_normal array_sample array_shuffle gen_random_uuid uuidv4 uuidv7
 	concat concat_ws format length convert convert_from convert_to quote_literal quote_nullable array_to_string xml_is_well_formed
 	enum_first enum_last enum_range pg_typeof pg_collation_for pg_input_is_valid pg_input_error_info
@@ -55,15 +56,17 @@ const builtinFunctionsSQL = `
 		oid IN (SELECT oprcode::oid FROM pg_operator WHERE oid < 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid < 16384)
 	FROM pg_proc WHERE oid < 16384`
 
-const acceptsOneArgumentSQL = "pronargs > 0 AND pronargs - pronargdefaults <= 1"
+// acceptsOneArgumentSQL omits a function of the type internal, such as system, which no expression can call.
+const acceptsOneArgumentSQL = "pronargs > 0 AND pronargs - pronargdefaults <= 1 AND proargtypes[0] <> 'internal'::regtype"
 
-// builtinRelationsSQL omits the names of information_schema, which users' tables often have too. The schema's own name stands for them.
-const builtinRelationsSQL = "SELECT relname::text FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind IN ('r', 'v')"
+const builtinRelationsSQL = "SELECT relname::text FROM pg_class WHERE relnamespace = to_regnamespace($1) AND relkind IN ('r', 'v')"
 
 // builtins is the part of the allowlist that no schema change alters.
 type builtins struct {
 	table    Table
 	settings map[statement.Reference]bool
+	// informationSchema has the names of that schema's relations. Users' tables often have them too, so table has only the schema's own name.
+	informationSchema Table
 }
 
 func (b *builtins) getSettingNeeds(reference statement.Reference) Needs {
@@ -74,7 +77,7 @@ func (b *builtins) getSettingNeeds(reference statement.Reference) Needs {
 }
 
 func loadBuiltins(ctx context.Context, conn *pgx.Conn, runsSQL func(functionName string) bool) (*builtins, error) {
-	b := &builtins{settings: map[statement.Reference]bool{}, table: Table{
+	b := &builtins{settings: map[statement.Reference]bool{}, informationSchema: Table{}, table: Table{
 		statement.MarkCommand: MayWrite, statement.MarkServerValue: DescribesServer, statement.MarkPosition: ReadsPosition,
 		rowLocationReference: ReadsRowLocation, tableOIDReference: DescribesServer, informationSchemaReference: DescribesServer,
 		// No check of its argument precedes this form.
@@ -83,12 +86,14 @@ func loadBuiltins(ctx context.Context, conn *pgx.Conn, runsSQL func(functionName
 	for name, oid := range objectNameTypes {
 		b.table[statement.MakeReference(statement.UseName, name)], b.table[statement.MakeOIDReference(oid)] = DescribesServer, DescribesServer
 	}
-	relationNames, err := queryNames(ctx, conn, builtinRelationsSQL)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range relationNames {
-		b.table[statement.MakeReference(statement.UseName, name)] = DescribesServer
+	for schema, table := range map[string]Table{"pg_catalog": b.table, "information_schema": b.informationSchema} {
+		relationNames, err := queryNames(ctx, conn, builtinRelationsSQL, schema)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range relationNames {
+			table[statement.MakeReference(statement.UseName, name)] = DescribesServer
+		}
 	}
 	settingNames, err := queryNames(ctx, conn, portableSettingsSQL)
 	if err != nil {
@@ -113,8 +118,8 @@ var (
 	informationSchemaReference = statement.MakeReference(statement.UseName, "information_schema")
 )
 
-func queryNames(ctx context.Context, conn *pgx.Conn, sql string) ([]string, error) {
-	rows, _ := conn.Query(ctx, sql) // CollectRows returns the error.
+func queryNames(ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) ([]string, error) {
+	rows, _ := conn.Query(ctx, sql, arguments...) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
@@ -133,6 +138,9 @@ func (b *builtins) addFunction(function *builtinFunction, runsSQL bool) {
 	case function.name == "inet_client_addr":
 		needs = ReadsClientAddress
 	case slices.Contains(portableFunctions, function.name):
+		if slices.Contains(function.typeOIDs, pgtype.OIDOID) { // Only a stored tree shows this overload of a function for privileges.
+			b.table[statement.MakeOIDReference(function.oid)] = DescribesServer
+		}
 		return
 	case slices.Contains(recoveryFailures, function.name):
 		needs = MayWrite | FailsInRecovery

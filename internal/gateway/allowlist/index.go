@@ -68,6 +68,11 @@ func (i *Index) GetNeeds(references []statement.Reference, isConverted bool) (ne
 	return needs
 }
 
+// GetInformationSchemaNeeds returns the further Needs of references if information_schema is in the search path.
+func (i *Index) GetInformationSchemaNeeds(references []statement.Reference) Needs {
+	return i.builtins.informationSchema.GetNeeds(references)
+}
+
 // edgeKind says which Needs of a used object its user gets.
 type edgeKind uint8
 

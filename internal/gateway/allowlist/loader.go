@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/gateway/statement"
 )
@@ -148,6 +149,11 @@ func (l *Loader) addDefinitions(ctx context.Context, g *graph) error {
 	return err
 }
 
+var (
+	hasRoleReference = statement.MakeReference(statement.UseCall, "pg_has_role")
+	oidReference     = statement.MakeReference(statement.UseName, "oid")
+)
+
 func (l *Loader) listReferences(d *definition) []statement.Reference {
 	references := appendTreeReferences(nil, d.tree)
 	switch d.kind {
@@ -161,6 +167,10 @@ func (l *Loader) listReferences(d *definition) []statement.Reference {
 	isVolatile := d.isVolatile && !slices.Contains(portableFunctions, string(d.name)) // pgcrypto has a gen_random_uuid too.
 	if mayPoll || d.kind == "unknown" || d.kind == "native" && (isVolatile || l.RunsSQL(string(d.name))) {
 		references = append(references, statement.MarkCommand)
+	}
+	// A text does not show the types of arguments, and policies often call pg_has_role with the name in a variable or a column.
+	if slices.Contains(references, hasRoleReference) && (slices.Contains(d.typeOIDs, pgtype.OIDOID) || slices.Contains(references, oidReference)) {
+		references = append(references, statement.MarkServerValue)
 	}
 	for _, typeOID := range d.typeOIDs {
 		if isObjectNameType(typeOID) {

@@ -139,13 +139,21 @@ func (s *Scanner) isAtCommand(previous token, kind TextKind) bool {
 		lookahead := *s
 		lookahead.advance()
 		return !lookahead.current.isSymbol('(')
-	case word.isWord("select"), word.isWord("with"), !precedesCommand(previous):
+	case word.isWord("select"), word.isWord("with"), !precedesCommand(previous), s.isAtOperand():
 		return false
 	}
 	lookahead := *s
 	command := lookahead.classify()
 	return command.RefusalCode == writeRefusalCode || command.Command == CommandDo || command.Command == CommandPrepare ||
 		word.isWord("call") || word.isWord("deallocate")
+}
+
+// isAtOperand reports whether the token after the current word shows that to be a variable or a column, such as comment.
+func (s *Scanner) isAtOperand() bool {
+	lookahead := *s
+	lookahead.advance()
+	next := lookahead.current
+	return next.kind == tokenSymbol && strings.Contains(":=.,[)|", next.text) || slices.ContainsFunc([]string{"when", "else", "end", "in"}, next.isWord)
 }
 
 // precedesCommand includes the contexts in which PL/pgSQL takes a command that returns rows.
@@ -166,7 +174,7 @@ func (s *Scanner) appendNameReferences(references []Reference, previous, name to
 		if reference == currentSettingReference {
 			return lookahead.appendSettingArgument(references)
 		}
-		if kind == TextStatement && isPrivilegeFunction(name.text) && !lookahead.hasOnlyNameArguments() {
+		if isPrivilegeFunction(name.text) && (kind == TextStatement || reference != hasRoleReference) && !lookahead.hasOnlyNameArguments() {
 			return append(references, MarkServerValue)
 		}
 	case previous.isSymbol('.'):
@@ -181,7 +189,11 @@ func (s *Scanner) appendNameReferences(references []Reference, previous, name to
 	return references
 }
 
-var currentSettingReference = MakeReference(UseName, "current_setting")
+var (
+	currentSettingReference = MakeReference(UseName, "current_setting")
+	// hasRoleReference is checked by the allowlist's loader in a routine, because that knows the types of its parameters.
+	hasRoleReference = MakeReference(UseName, "pg_has_role")
+)
 
 // appendSettingArgument reads the arguments of current_setting. A name that starts with a custom prefix is custom whatever follows.
 func (s *Scanner) appendSettingArgument(references []Reference) []Reference {
