@@ -77,6 +77,8 @@ type catalogObject struct {
 type catalog struct {
 	objects      map[string]*catalogObject
 	majorVersion int
+	// quotedKeywords are the words that the server quotes as identifiers.
+	quotedKeywords []string
 }
 
 // compareDefinitions compares all objects, or with config.IsPartial those that belong to config.Tables.
@@ -96,6 +98,7 @@ func compareDefinitions(ctx context.Context, config Config, primarySnapshot, sto
 		if store, err = readCatalog(ctx, conn, superusers, storeSettingsSQL); err != nil {
 			return err
 		}
+		unquoteUnsharedKeywords(primary, store)
 		if err := removeRefusedObjects(ctx, conn, config.OverriddenSettings, primary, store); err != nil {
 			return err
 		}
@@ -116,7 +119,8 @@ func compareDefinitions(ctx context.Context, config Config, primarySnapshot, sto
 
 func readCatalog(ctx context.Context, conn *pgx.Conn, superusers []string, settingsSQL string) (*catalog, error) {
 	c := &catalog{objects: map[string]*catalogObject{}}
-	if err := conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int / 10000").Scan(&c.majorVersion); err != nil {
+	if err := conn.QueryRow(ctx, `SELECT current_setting('server_version_num')::int / 10000,
+		ARRAY(SELECT word FROM pg_get_keywords() WHERE catcode <> 'U')`).Scan(&c.majorVersion, &c.quotedKeywords); err != nil {
 		return nil, err
 	}
 	err := c.addProperties(ctx, conn, definitionsSQL, superusers)
