@@ -37,8 +37,10 @@ type VisibilityChange struct {
 	DefinerNames []string
 	// ObjectOIDs are the store's tables and built-in functions with those names, or the types that they can convert to. Computed SQL reveals only their OIDs.
 	ObjectOIDs []uint32
-	// IsRowType is set if Names are those of tables or enums, and affect only the statements that use them as types.
+	// IsRowType is set if Names are those of tables, and affect only the statements that use them as types.
 	IsRowType bool
+	// IsEnum is the same for enums, except that Label covers the cast of a constant or an argument.
+	IsEnum bool
 	// Label is a new label of an enum. Only the statements that have all its words, or convert a document, are affected.
 	Label string
 	// IsImplicit is set if Names only lead to a changed object. Computed SQL, an earlier cursor and a failed lookup can use it without a trace.

@@ -111,6 +111,8 @@ func (b *block) applyAddition(added change.VisibilityChange) {
 		syntheticToken := getNameToken(name)
 		if word, size := statement.HashLeadingRun(name); added.IsRowType && size == len(name) {
 			syntheticToken = word.ToType()
+		} else if added.IsEnum && size == len(name) {
+			syntheticToken = word.ToComputedType()
 		}
 		addToSet(&b.changedWords, syntheticToken)
 	}

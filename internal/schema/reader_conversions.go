@@ -55,12 +55,16 @@ func (f *additionFinder) addTypeConversions(ctx context.Context, typeOID uint32)
 	}
 	f.additions = append(f.additions, change.VisibilityChange{Names: typeArgumentFunctions, ObjectOIDs: typeOIDs})
 	// The name of a table or an enum is usually that of a relation or a column, so only its use as a type counts.
-	const listTypesSQL = `SELECT typnamespace, typname FROM pg_type
-		WHERE oid = ANY ($2) AND $3 = (typtype = 'e' OR EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c'))`
-	firstIndex := len(f.additions)
-	err = f.addSelected(ctx, nil, listTypesSQL, typeOIDs, true)
-	for index := firstIndex; index < len(f.additions); index++ {
-		f.additions[index].IsRowType, f.additions[index].ObjectOIDs = true, nil
+	const listTypesSQL = `SELECT typnamespace, typname FROM pg_type WHERE oid = ANY ($2) AND $3 = CASE WHEN typtype = 'e' THEN 'enum'
+		WHEN EXISTS (SELECT FROM pg_class WHERE oid = typrelid AND relkind <> 'c') THEN 'table' ELSE 'other' END`
+	for _, kind := range []string{"enum", "table"} {
+		firstIndex := len(f.additions)
+		if err := f.addSelected(ctx, nil, listTypesSQL, typeOIDs, kind); err != nil {
+			return err
+		}
+		for index := firstIndex; index < len(f.additions); index++ {
+			f.additions[index].IsEnum, f.additions[index].IsRowType, f.additions[index].ObjectOIDs = kind == "enum", kind == "table", nil
+		}
 	}
-	return cmp.Or(err, f.addSelected(ctx, nil, listTypesSQL, typeOIDs, false), f.addSelected(ctx, nil, listConvertersSQL, typeOIDs))
+	return cmp.Or(f.addSelected(ctx, nil, listTypesSQL, typeOIDs, "other"), f.addSelected(ctx, nil, listConvertersSQL, typeOIDs))
 }

@@ -25,6 +25,9 @@ func (w TokenHash) ToQuoted() TokenHash { return w ^ 0x55555555 }
 // ToType returns the mark of a text in which w stands where a type's name can.
 func (w TokenHash) ToType() TokenHash { return w ^ 0x33333333 }
 
+// ToComputedType is ToType without the casts of a plain string constant or of a client's parameter, whose words are known.
+func (w TokenHash) ToComputedType() TokenHash { return w ^ 0x66666666 }
+
 // ToConstant returns the mark of a text in which w may be part of a string constant.
 func (w TokenHash) ToConstant() TokenHash { return w ^ 0x0f0f0f0f }
 
@@ -56,11 +59,17 @@ var (
 
 // AppendNameTokens appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
 func AppendNameTokens(words []TokenHash, text string) []TokenHash {
+	return appendNameTokens(words, text, false)
+}
+
+// appendNameTokens takes hasClientParameters for a text whose parameters get their values only from a Bind message.
+func appendNameTokens(words []TokenHash, text string, hasClientParameters bool) []TokenHash {
 	var previous TokenHash
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
 	var startsWholeRelation, isWholeRelation bool // They refer to the name after "* FROM" or "TABLE".
 	var hasCommentAfterPeriod bool                // Any later word may be the first one after that comment.
+	var hasKnownOperand bool                      // It refers to the latest double colon.
 	var hasSymbol [len(markedSymbols)]bool
 	var declaredTypes []TokenHash // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
@@ -69,7 +78,9 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 			if character := text[index]; character > ' ' && character != '"' {
 				hasCommentAfterPeriod = hasCommentAfterPeriod || separator == '.' && (strings.HasPrefix(text[index:], "/*") || strings.HasPrefix(text[index:], "--"))
 				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
-				isDoubleColon = strings.HasSuffix(text[:index+1], "::")
+				if isDoubleColon = strings.HasSuffix(text[:index+1], "::"); isDoubleColon {
+					hasKnownOperand = endsWithPlainConstant(text[:index-1]) || hasClientParameters && endsWithParameter(text[:index-1])
+				}
 				if symbolIndex := strings.IndexByte(markedSymbols, character); symbolIndex >= 0 && !hasSymbol[symbolIndex] {
 					words, hasSymbol[symbolIndex] = append(words, TokenHash(character)), true
 				}
@@ -93,11 +104,13 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 		index += size
 		switch rest := strings.TrimLeft(text[index:], "\" \t\r\n"); {
 		case strings.HasPrefix(rest, "%") && typeSuffixPattern.MatchString(rest): // table%ROWTYPE or table.column%TYPE
-			words = append(words, word.ToType(), previous.ToType())
-		case followsCastOperator, hasCast && followsAs && strings.HasPrefix(rest, ")"), strings.HasPrefix(rest, ":="), strings.HasPrefix(rest, "[]"):
+			words = append(words, word.ToType(), previous.ToType(), word.ToComputedType(), previous.ToComputedType())
+		case followsCastOperator && hasKnownOperand:
 			words = append(words, word.ToType())
+		case followsCastOperator, hasCast && followsAs && strings.HasPrefix(rest, ")"), strings.HasPrefix(rest, ":="), strings.HasPrefix(rest, "[]"):
+			words = append(words, word.ToType(), word.ToComputedType())
 		case hasDeclare && strings.HasPrefix(rest, ";"):
-			declaredTypes = append(declaredTypes, word.ToType())
+			declaredTypes = append(declaredTypes, word.ToType(), word.ToComputedType())
 		}
 		if hasCast, hasDeclare = hasCast || word == castWord, hasDeclare || word == declareWord; word == beginWord {
 			words, declaredTypes = append(words, declaredTypes...), nil
@@ -108,6 +121,31 @@ func AppendNameTokens(words []TokenHash, text string) []TokenHash {
 		words = append(words, NonASCIIToken)
 	}
 	return appendConstantTokens(appendOperatorTokens(words, text), text)
+}
+
+// operandSeparators are the characters that usually precede a compared value.
+const operandSeparators = "([,=<>"
+
+// endsWithPlainConstant reports whether text ends with a string constant that has no escape and continues no other.
+func endsWithPlainConstant(text string) bool {
+	text, hasQuote := strings.CutSuffix(text, "'")
+	if !hasQuote {
+		return false
+	}
+	start := strings.LastIndexByte(text, '\'')
+	if start < 0 || strings.ContainsAny(text[start:], "\\\r\n") {
+		return false
+	}
+	// This excludes a prefix, UESCAPE, and the line break that a continuation needs.
+	before := strings.TrimRight(text[:start], " ")
+	return before != "" && strings.IndexByte(operandSeparators, before[len(before)-1]) >= 0
+}
+
+// endsWithParameter reports whether text ends with a parameter such as $1, which can also be the end of an identifier.
+func endsWithParameter(text string) bool {
+	withoutDigits := strings.TrimRight(text, "0123456789")
+	before, hasDollar := strings.CutSuffix(withoutDigits, "$")
+	return hasDollar && withoutDigits != text && before != "" && strings.IndexByte(operandSeparators+" \t\r\n", before[len(before)-1]) >= 0
 }
 
 // appendConstantTokens appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.

@@ -171,7 +171,8 @@ func (s *Scanner) Next() Statement {
 	}
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
-		statement.Words = CompactWords(AppendNameTokens(AppendWords(make([]TokenHash, 0, 16), text), text))
+		hasClientParameters := statement.Command != CommandPrepare && statement.Command != CommandDo
+		statement.Words = CompactWords(appendNameTokens(AppendWords(make([]TokenHash, 0, 16), text), text, hasClientParameters))
 		statement.Words = append(statement.Words, ListPrivilegeTokens(text, statement.Words)...)
 		if statement.ReadsSystemRelation {
 			statement.Words = appendTypeLookupTokens(statement.Words, text)

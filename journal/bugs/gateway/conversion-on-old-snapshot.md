@@ -12,7 +12,7 @@ A label also counts in the arguments of a Bind and in a document that `jsonb_pop
 
 **Test.** `TestOlderSnapshotCannotConvertToALaterType`. It replaces the two steps of `TestOlderSnapshotSeesTheCatalogAsOnAStandby` that expected the standby's answer.
 
-**Cost.** Four further queries of apply for each changed type, and one for changed columns. A statement with `'open'::state` gets a needless `40001` after another label is added to `state`.
+**Cost.** Five further queries of apply for each changed type, and one for changed columns. A cast to the enum gets a needless `40001`, [unless its operand is a constant or a parameter](cast-of-an-earlier-label.md).
 
 **What remains** equals a standby: a cast to an enum that is written as a function call, `state(label)`, and a label in an argument that is announced while its Bind is on the way to the store.
 Counting every use of an enum's name would cover the first, but a column often has the name of its type, so that would end most readers of its table.
