@@ -241,8 +241,8 @@ func (e *exchange) getLossKind() routing.Fault {
 	if e.isAttaching && e.connection.wasIdle {
 		return routing.FaultExpired
 	}
-	if e.pendingSize > 0 || len(e.connection.reader.Unread()) > 0 { // A gateway cannot report a crash in the middle of a message.
-		return routing.FaultStoreLost
+	if e.pendingSize > 0 || len(e.connection.reader.Unread()) > 0 {
+		return routing.FaultPartialMessage
 	}
 	return routing.FaultLost
 }

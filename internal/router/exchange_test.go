@@ -13,7 +13,7 @@ import (
 func TestLossWithinAMessageCountsAsACrash(t *testing.T) {
 	row := pgwire.AppendMessage(nil, 'D', strings.Repeat("x", 3*replicaBufferSize))
 	for size, expected := range map[int]routing.Fault{
-		len(row): routing.FaultLost, len(row) - 1: routing.FaultStoreLost, pgwire.HeaderSize + 1: routing.FaultStoreLost,
+		len(row): routing.FaultLost, len(row) - 1: routing.FaultPartialMessage, pgwire.HeaderSize + 1: routing.FaultPartialMessage,
 	} {
 		e := exchange{session: &session{server: &server{stopped: t.Context()}},
 			connection: &connection{replica: &replica{}, reader: pgwire.NewMessageReader(bytes.NewReader(row[:size]), replicaBufferSize)}}

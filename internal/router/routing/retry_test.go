@@ -71,3 +71,9 @@ func TestEachReplicaIsJudgedByItsOwnBound(t *testing.T) {
 		t.Errorf("got replica %d, expected the one whose default allows its staleness", chosen)
 	}
 }
+
+func TestPartialMessageIsRepeatedOnce(t *testing.T) {
+	if count := newRetrySequence(4).countAttempts(FaultPartialMessage, Attempt{}); count != 2 {
+		t.Errorf("%d attempts, expected 2", count)
+	}
+}

@@ -39,12 +39,14 @@ const (
 	FaultCanceled
 	// FaultStatement means that the request has executed a prepared statement of which its connection has no copy.
 	FaultStatement
+	// FaultPartialMessage is FaultLost in the middle of a message, where a gateway could not report FaultStoreLost. It weighs as much.
+	FaultPartialMessage
 	faultCount
 )
 
 var faultNames = [faultCount]string{
 	"stale", "conflict", "missing", "primary", "silent", "waiting", "lost", "store_lost", "expired", "behind", "history", "mismatch",
-	"unavailable", "canceled", "statement"}
+	"unavailable", "canceled", "statement", "partial_message"}
 
 func (f Fault) String() string { return faultNames[f] }
 
@@ -283,7 +285,7 @@ func (s *Session) decideOnReplica(fault Fault, attempt Attempt, fleet Fleet, bud
 			return ActionReplay
 		}
 		return ActionContinue
-	case FaultLost, FaultStoreLost, FaultExpired, FaultBehind:
+	case FaultLost, FaultStoreLost, FaultPartialMessage, FaultExpired, FaultBehind:
 		if isBound {
 			return ActionClose
 		}
@@ -343,7 +345,7 @@ func (s *Session) retryLoss(fault Fault, budget *Budget, now time.Time) bool {
 		return budget.takeToken(fault, now)
 	}
 	r := &s.request
-	if r.lossWeight++; fault == FaultStoreLost {
+	if r.lossWeight++; fault == FaultStoreLost || fault == FaultPartialMessage {
 		r.lossWeight += storeLossWeight - 1
 	}
 	if r.lossWeight > maxLossWeight || !budget.takeToken(fault, now) {

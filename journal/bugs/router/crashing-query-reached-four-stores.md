@@ -6,4 +6,6 @@
 
 **Fix.** A connection that ends within a message counts as a crash. So a read that loses two replicas in the middle of its rows fails, also if it has crashed neither.
 
-**Test.** `TestLossWithinAMessageCountsAsACrash`.
+It has its own fault, `partial_message`. As `store_lost` it made a cut link look like a crash in the metrics, and a test that expects exactly one crash failed by chance.
+
+**Tests.** `TestLossWithinAMessageCountsAsACrash` and `TestPartialMessageIsRepeatedOnce`.
