@@ -25,11 +25,16 @@ const describeSessionSQL = `SELECT coalesce(min(format('%s (process %s)', coales
 const FindRestoreSQL = describeSessionSQL + `(application_name = 'pg_restore'
 	OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s') AND ` + isDumpStatementSQL + `)`
 
+// isApplicationStatementSQL holds for the statements of isDumpStatementSQL that no dump has, and that monitoring and applications repeat without end.
+// A dump calls few functions, has no temporary object, and qualifies the name of each table.
+const isApplicationStatementSQL = `(query ~ '^SELECT (\* FROM )?pg_catalog\.(?!set_config\(.search_path., .., |setval\(|lo_|lowrite\(|pg_restore_)'
+	OR query ~ '^(CREATE (GLOBAL |LOCAL )?TEMP|\w+ (UNLOGGED )?(TABLE|VIEW) (IF (NOT )?EXISTS )?(ONLY )?(?!IF |ONLY )(pg_temp\.|(\w+|"[^"]+")[\s;(,]))')`
+
 // A restore drops all event triggers first, in the reverse order of their names, and creates them last, in that order.
 // Each statement of a dump ends with a semicolon, and none has CASCADE after DROP.
 const findPausedRestoreSQL = describeSessionSQL + `pid <> pg_backend_pid() AND (state = 'active' OR state_change > now() - $1::interval)
 	AND (query ~ ';\s*$' OR application_name = 'psql' OR octet_length(query) >= pg_size_bytes(current_setting('track_activity_query_size')) - 4)
-	AND query !~* '^DROP .*\mCASCADE\M' AND ` + isDumpStatementSQL + `
+	AND query !~* '^DROP .*\mCASCADE\M' AND ` + isDumpStatementSQL + ` AND NOT ` + isApplicationStatementSQL + `
 	AND (SELECT count(*) = 0 OR count(*) < 4 AND query ~ '^\w+ EVENT TRIGGER (IF EXISTS )?"0_slipstream_'
 			AND max(evtname) = '0_slipstream_' || ('{ddl_command_end,ddl_command_start,sql_drop}'::text[])[count(*)]
 		FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_'))`
