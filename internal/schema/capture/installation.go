@@ -19,7 +19,7 @@ const earlierFunctions = "describe_bare_table, sample_zone, digest_all_zones, di
 	"describe_labels, get_request_lock_class, is_user_function, list_calls, list_unpublish_requests, unpublish_requested_tables, " +
 	"describe_storage, is_rebuilt_since, precedes_rewrite, has_host_rules_table, store_host_rules, load_host_rules, has_edited_host_rules, " +
 	"remove_comments, resolve_relation, get_running_statements, is_full_identity_requested, inspect_replica_identities, " +
-	"repeat_access, audit_rewritten_tables, inspect_rewritten_tables"
+	"repeat_access, audit_rewritten_tables, inspect_rewritten_tables, prepare_grant"
 
 // newNameLister returns a function that lists, with commas, what the group of pattern matches in the scripts of InstallSQL.
 func newNameLister(pattern string) func() string {

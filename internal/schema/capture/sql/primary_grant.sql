@@ -26,7 +26,8 @@ BEGIN
     locations := ARRAY(SELECT ctid FROM pg_class WHERE slipstream.is_own(xmin) AND oid = ANY (relations));
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.prepare_grant() RETURNS void LANGUAGE plpgsql /* fixed settings */ SET plan_cache_mode = force_generic_plan AS $$
+CREATE OR REPLACE FUNCTION slipstream.prepare_privilege_change(user_search_path text) RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     max_length constant integer := 20000;
     call_stack constant text := slipstream.get_call_stack();
@@ -42,7 +43,7 @@ BEGIN
         schema_names := CASE WHEN statements ~* 'ALL\s+(TABLES|SEQUENCES)' THEN words END;
         IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
             PERFORM slipstream.await_setup() WHERE statements ~* '\m(GRANT|REVOKE)\M[^;\n]*(SCHEMA\s+"?slipstream\M|\mslipstream"?\.)';
-            PERFORM slipstream.exclude_identity_changes(words, schema_names, length(statements) < max_length);
+            PERFORM slipstream.exclude_identity_changes(statements, user_search_path, length(statements) < max_length);
         END IF;
         PERFORM set_config('slipstream.before_grant', slipstream.read_catalogs(format('slipstream.inspect_named_relations(%L, %L)', words, schema_names))::text, true);
     EXCEPTION WHEN OTHERS THEN

@@ -12,10 +12,10 @@ BEGIN
 END $$;
 
 -- Returns value, which was computed from source. It stores the value only if source is long.
-CREATE OR REPLACE FUNCTION slipstream.cache_value(cache_name text, source text, value text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.cache_value(cache_name text, source text, value text, is_local boolean DEFAULT false) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF octet_length(source) > 4096 THEN
-        PERFORM set_config('slipstream.query_' || cache_name, extract(epoch FROM statement_timestamp()) || ' ' || value, false);
+        PERFORM set_config('slipstream.query_' || cache_name, extract(epoch FROM statement_timestamp()) || ' ' || value, is_local);
     END IF;
     RETURN value;
 END $$;
@@ -36,13 +36,14 @@ BEGIN
     RETURN result = 'true';
 END $$;
 
--- The first 20,000 characters of the client's query.
+-- The first 20,000 characters of the client's query. They can have a password, and a pool gives the session to another client,
+-- so this cache ends with the transaction.
 CREATE OR REPLACE FUNCTION slipstream.get_query_prefix() RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     prefix constant text := slipstream.get_cached_value('prefix');
     query constant text := CASE WHEN prefix IS NULL THEN coalesce(current_query(), '') END;
 BEGIN
-    RETURN coalesce(prefix, slipstream.cache_value('prefix', query, left(query, 20000)));
+    RETURN coalesce(prefix, slipstream.cache_value('prefix', query, left(query, 20000), is_local => true));
 END $$;
 
 -- It quotes the statements that PL/pgSQL functions are running.
@@ -131,6 +132,10 @@ BEGIN
     RETURN array_to_string(kept, '');
 END $body$;
 
+CREATE OR REPLACE FUNCTION slipstream.unquote_identifier(identifier text) RETURNS name LANGUAGE sql IMMUTABLE AS $$
+    SELECT CASE WHEN starts_with(identifier, '"') THEN replace(left(substr(identifier, 2), -1), '""', '"') ELSE lower(identifier COLLATE "C") END::name
+$$;
+
 -- The parts of a qualified name, or NULL if the text is none, but for example the template of one.
 CREATE OR REPLACE FUNCTION slipstream.parse_qualified_name(qualified_name text) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -145,6 +150,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.parse_table_commands(source text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     max_command_length constant integer := 65536;
+    max_piece_count constant integer := 16;
     identifier constant text := '(?:(?:U&)?"(?:[^"]|"")+"|[^\s".;*()&]+)';
     command_pattern constant text := format(
         '^ALTER\s+TABLE\M\s*(?:IF\s+EXISTS\M\s*)?(?:ONLY\M[\s(]*)?(%1$s(?:\s*\.\s*%1$s){0,2})(.*)$', identifier);
@@ -160,17 +166,26 @@ BEGIN
     END IF;
     pieces := string_to_array(regexp_replace(source, '\mALTER\s*(?:\sTABLE\M|/\*|--)', chr(1) || '\&', 'gi'), chr(1));
     FOR piece_index IN 2..cardinality(pieces) LOOP
-        -- The next piece can begin inside a constant or a comment of this command.
-        candidate := left(concat(left(pieces[piece_index], max_command_length),
-            CASE WHEN pieces[piece_index] !~ '^[^''"$/-]*;' THEN left(pieces[piece_index + 1], max_command_length) END), max_command_length);
-        CONTINUE WHEN candidate !~* '\m(UNLOGGED|EXPRESSION|FULL)\M';
-        parts := regexp_match(slipstream.read_first_statement(candidate), command_pattern, 'i');
-        clauses := (regexp_split_to_array(parts[2], '\mALTER\s+TABLE\M', 'i'))[1];
-        IF clauses ~* '\m(SET\s+UNLOGGED|SET\s+EXPRESSION|REPLICA\s+IDENTITY\s+FULL)\M' THEN
-            commands := commands || jsonb_build_object('name_parts', slipstream.parse_qualified_name(parts[1]),
-                'sets_unlogged', clauses ~* '\mSET\s+UNLOGGED\M', 'sets_expression', clauses ~* '\mSET\s+EXPRESSION\M',
-                'adds_generated_column', clauses ~* '\mGENERATED\M', 'sets_full_identity', clauses ~* '\mREPLICA\s+IDENTITY\s+FULL\M');
+        -- The next piece can begin inside a constant or a comment of this command, and so can all up to a semicolon.
+        candidate := left(pieces[piece_index], max_command_length);
+        IF candidate !~ '^[^''"$/-]*;' THEN
+            FOR next_index IN piece_index + 1..least(piece_index + max_piece_count, cardinality(pieces)) LOOP
+                candidate := candidate || left(pieces[next_index], max_command_length - length(candidate));
+                EXIT WHEN strpos(candidate, ';') > 0;
+            END LOOP;
         END IF;
+        CONTINUE WHEN candidate !~* '\m(UNLOGGED|EXPRESSION|FULL)\M';
+        -- Without standard_conforming_strings, a backslash escapes a quote in any constant.
+        FOREACH candidate IN ARRAY array_remove(ARRAY[candidate, nullif(replace(candidate, chr(92) || chr(39), repeat(chr(39), 2)), candidate)], NULL) LOOP
+            parts := regexp_match(slipstream.read_first_statement(candidate), command_pattern, 'i');
+            clauses := (regexp_split_to_array(parts[2], '\mALTER\s+TABLE\M', 'i'))[1];
+            IF clauses ~* '\m(SET\s+UNLOGGED|SET\s+EXPRESSION|REPLICA\s+IDENTITY\s+FULL)\M' THEN
+                commands := commands || jsonb_build_object('name_parts', slipstream.parse_qualified_name(parts[1]),
+                    'sets_unlogged', clauses ~* '\mSET\s+UNLOGGED\M', 'sets_expression', clauses ~* '\mSET\s+EXPRESSION\M',
+                    'adds_generated_column', clauses ~* '\mGENERATED\M', 'sets_full_identity', clauses ~* '\mREPLICA\s+IDENTITY\s+FULL\M');
+                EXIT;
+            END IF;
+        END LOOP;
     END LOOP;
     RETURN to_jsonb(commands);
 END $$;

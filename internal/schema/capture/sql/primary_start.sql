@@ -2,6 +2,16 @@ CREATE OR REPLACE FUNCTION slipstream.get_session_role() RETURNS name LANGUAGE s
     SELECT coalesce(nullif(current_setting('role'), 'none')::name, session_user)
 $$;
 
+-- The schemas in which the user's statement looks for a relation, in that order.
+CREATE OR REPLACE FUNCTION slipstream.list_searched_schemas(user_search_path text) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    schema_names constant text[] := ARRAY(SELECT CASE WHEN parts[1] IN ('"$user"', '$user') THEN slipstream.get_session_role()
+            ELSE slipstream.unquote_identifier(parts[1]) END
+        FROM regexp_matches(user_search_path, '"(?:[^"]|"")+"|[^\s",]+', 'g') parts);
+BEGIN
+    RETURN CASE WHEN 'pg_temp' = ANY (schema_names) THEN schema_names ELSE 'pg_temp'::text || schema_names END;
+END $$;
+
 -- The relation that a name in the user's statement refers to, or NULL. A catalog is never published, so it does not search pg_catalog first.
 CREATE OR REPLACE FUNCTION slipstream.find_named_relation(name_parts text[], user_search_path text) RETURNS oid LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
@@ -10,10 +20,7 @@ DECLARE
     relation_oid oid;
 BEGIN
     IF cardinality(name_parts) = 1 THEN
-        schema_names := ARRAY(SELECT CASE WHEN parts[1] IN ('"$user"', '$user') THEN slipstream.get_session_role()
-                WHEN starts_with(parts[1], '"') THEN (parse_ident(parts[1]))[1] ELSE lower(parts[1] COLLATE "C") END
-            FROM regexp_matches(user_search_path, '"(?:[^"]|"")+"|[^\s",]+', 'g') parts);
-        schema_names := CASE WHEN 'pg_temp' = ANY (schema_names) THEN schema_names ELSE 'pg_temp'::text || schema_names END;
+        schema_names := slipstream.list_searched_schemas(user_search_path);
     END IF;
     FOREACH schema_name IN ARRAY schema_names LOOP
         IF schema_name = 'pg_temp' OR has_schema_privilege(to_regnamespace(quote_ident(schema_name))::oid, 'USAGE') THEN
@@ -126,7 +133,7 @@ BEGIN
         PERFORM slipstream.unpublish_added_tables();
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{GRANT,REVOKE}') THEN
         -- Without a marker, the description also covers an earlier REASSIGN OWNED, which a relay would capture only after the commit.
-        PERFORM slipstream.prepare_grant(), slipstream.mark_command_start(32);
+        PERFORM slipstream.prepare_privilege_change(pg_catalog.current_setting('search_path')), slipstream.mark_command_start(32);
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'CREATE SCHEMA' THEN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{CREATE TRIGGER,CREATE PUBLICATION}') THEN
