@@ -77,7 +77,7 @@ func testWriterAvoidsLocalTypes(t *testing.T, f *fleet) {
 	c.expect(onReplica+", 'red'::color", "f red I")
 	f.connect(t).expect("BEGIN READ ONLY; "+onReplica+"; COMMIT", "f I")
 	f.addRoute(t, 0)
-	c.expect(onReplica+", 'red'::color", "t red I")
+	c.expect(onReplica+", 'red'::color, inet_server_port()", "t red "+f.getPort(0)+" I")
 	c.expect("BEGIN READ ONLY; SELECT 'red'::color, inet_server_port(); COMMIT", "red "+f.getPort(0)+" I")
 	dropType()
 }
