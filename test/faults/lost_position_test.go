@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -26,7 +27,11 @@ func TestLostCommitsAreNotServedWhileNoSeedIsPossible(t *testing.T) {
 	c.promoteStandby(t)
 	requireRefusal := func(reason string) {
 		t.Helper()
-		pgtest.WaitUntil(t, "the replica's status has "+reason, func() bool { return strings.Contains(c.GetReplicaStatus(t, 0).Reason, reason) })
+		// While apply stops, the state "stale" already has the relay's error as its reason.
+		pgtest.WaitUntil(t, "the replica has failed with "+reason, func() bool {
+			status := c.GetReplicaStatus(t, 0)
+			return status.State == admin.ReplicaFailed && strings.Contains(status.Reason, reason)
+		})
 		if origins, err := c.readOrigins(t.Context(), "SET slipstream.max_staleness = off"); err == nil {
 			t.Fatalf("the replica serves rows of %q", origins)
 		}
