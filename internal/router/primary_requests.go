@@ -20,7 +20,8 @@ type hiddenResult struct {
 
 // runOnBackend sends messages, which have groupCount groups, to an idle backend of the primary. An error means that the connection is lost.
 func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) ([]hiddenResult, error) {
-	defer time.AfterFunc(silenceTimeout, c.close).Stop()
+	silenceTimer := time.AfterFunc(silenceTimeout, c.close)
+	defer silenceTimer.Stop()
 	_, _ = c.conn.Write(messages) // A failed write shows as a failed read.
 	results := make([]hiddenResult, groupCount)
 	for index := 0; index < groupCount; {
@@ -37,6 +38,7 @@ func (s *session) runOnBackend(c *connection, messages []byte, groupCount int) (
 		case 'S':
 			c.noteParameter(message)
 		case 'A':
+			silenceTimer.Reset(silenceTimeout) // A backlog of notifications precedes the answer.
 			s.translateNotification(c, message)
 			if s.span != nil && s.span.responses.hasUndeliveredPart() {
 				s.span.holdNotification(message)

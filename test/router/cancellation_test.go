@@ -133,7 +133,7 @@ func testNotificationsKeepRowsIntact(t *testing.T, f *fleet) {
 	const size = 1_000_000
 	listener, notifier := clustertest.Connect(t, f.getDSN()), f.ConnectPrimary(t)
 	pgtest.Exec(t, listener, "LISTEN busy")
-	notifying := notifier.PgConn().Exec(t.Context(), "DO 'BEGIN SET synchronous_commit = off; LOOP NOTIFY busy; COMMIT; END LOOP; END'")
+	notifying := notifier.PgConn().Exec(t.Context(), "DO 'BEGIN SET synchronous_commit = off; LOOP NOTIFY busy; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END'")
 	for range 50 {
 		value := pgtest.QueryValue[string](t, listener, fmt.Sprintf("SELECT repeat('x', %d)", size), pgx.QueryExecModeSimpleProtocol)
 		if count := strings.Count(value, "x"); count != size {

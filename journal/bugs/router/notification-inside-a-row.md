@@ -8,4 +8,7 @@
 
 **Fix.** While responses are held back, a notification joins them.
 
+**A second cause of failure.** With a notifier that never paused, the test failed once under the race detector on busy CPUs: the hidden request's 10 s had passed while notifications were arriving.
+Each notification now restarts that timeout, and the test's notifier pauses for 1 ms.
+
 **Test.** `TestRequestsOnThePrimary` (notifications).
