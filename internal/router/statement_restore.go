@@ -205,7 +205,12 @@ func (e *exchange) restoreInPlace(name string, own *preparedStatement) (*replica
 		present = append(present, routerlink.Setting{Name: formatName, Value: response.values[index]})
 	}
 	request.addLocalAssignments(formatNames, own.settings.Decode())
-	return e.restoreCopy(request, name, own, func() { request.addLocalAssignments(formatNames, present) })
+	refusal, err := e.restoreCopy(request, name, own, func() { request.addLocalAssignments(formatNames, present) })
+	// After these commands the implicit transaction is a block, in which CALL cannot commit and VACUUM cannot run.
+	if err == nil && refusal == nil && e.connection.backend != nil && tracker.status == 'I' && !tracker.hasBound && !tracker.hasExecuted {
+		_, err = e.runHidden(request, 'S')
+	}
+	return refusal, err
 }
 
 // dependsOnFormats excludes the commands that control transactions or have to be the first of theirs, which no SET may precede.
@@ -213,8 +218,11 @@ func dependsOnFormats(sql string, dialect statement.Dialect) bool {
 	scanner := statement.NewScanner(sql, dialect)
 	command := scanner.Next()
 	return command.Kind == statement.Query || command.ModifiesRows ||
-		(command.Kind == statement.Setting || command.Kind == statement.Refused) && (!isASCII(sql) || strings.Contains(sql, `\`))
+		(command.Kind == statement.Setting || command.Kind == statement.Refused) && dependsOnSyntax(sql)
 }
+
+// dependsOnSyntax reports whether client_encoding or standard_conforming_strings can change the meaning of sql.
+func dependsOnSyntax(sql string) bool { return !isASCII(sql) || strings.Contains(sql, `\`) }
 
 // restoreCopy sends request with the statement, and verifies the copy's types. addSuffix is optional, and can extend request.
 func (e *exchange) restoreCopy(request *hiddenRequest, name string, own *preparedStatement, addSuffix func()) (*replicaError, error) {
@@ -254,6 +262,9 @@ func (e *exchange) restoreBeforeGroup(messages []byte) error {
 		return nil
 	}
 	executedNames, mayUseAny := tracker.findUsesInSQL(messages)
+	if tracker.status == 'T' && (mayUseAny || len(executedNames) > 0) && tracker.mustPrecedeSnapshot(messages) {
+		return nil
+	}
 	for _, name := range executedNames {
 		if own := tracker.find(name); own != nil && !tracker.copies.isRunnable(name, own) {
 			if err := e.restoreOrDefer(name, own, true); err != nil {
@@ -279,21 +290,41 @@ func (s *session) restoreAllStatements(attach []byte) error {
 	return e.restoreSelected(func(*preparedStatement) bool { return true })
 }
 
+// readSQL returns the SQL of a Parse or Query, or the session's statement that a Bind names and its SQL.
+func (t *statementTracker) readSQL(message []byte) (sql string, bound *preparedStatement) {
+	switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
+	case 'P':
+		fields.ReadName()
+		fallthrough
+	case 'Q':
+		sql = string(fields.ReadCString())
+	case 'B':
+		fields.ReadName()
+		if bound = t.find(string(fields.ReadName())); bound != nil {
+			sql = bound.text
+		}
+	}
+	return sql, bound
+}
+
+// mustPrecedeSnapshot reports whether the SQL of one of messages starts with commands that an earlier snapshot would affect.
+func (t *statementTracker) mustPrecedeSnapshot(messages []byte) bool {
+	for message := range pgwire.SplitMessages(messages) {
+		if sql, _ := t.readSQL(message); statement.GetSnapshotFreePrefixSize(sql, t.dialect) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // findUsesInSQL returns the statements that a Query in messages executes, and whether any of their SQL may use others.
 func (t *statementTracker) findUsesInSQL(messages []byte) (executedNames []string, mayUseAny bool) {
 	for message := range pgwire.SplitMessages(messages) {
 		var use statement.PreparedUse
-		switch fields := (pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}); message[0] {
-		case 'P':
-			fields.ReadName()
-			fallthrough
-		case 'Q':
-			use = statement.FindPreparedUse(string(fields.ReadCString()), t.dialect)
-		case 'B':
-			fields.ReadName()
-			if bound := t.find(string(fields.ReadName())); bound != nil {
-				use = bound.use
-			}
+		if sql, bound := t.readSQL(message); bound != nil {
+			use = bound.use
+		} else {
+			use = statement.FindPreparedUse(sql, t.dialect)
 		}
 		mayUseAny = mayUseAny || use.MayUseAny
 		for index, command := range use.Commands {

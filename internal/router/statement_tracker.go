@@ -31,8 +31,8 @@ type statementTracker struct {
 	description   statementDescription
 	// portalCommands has the commands of the portals whose statement has any.
 	portalCommands map[string][]statement.PreparedCommand
-	// isInGroup is set from the group's first message, and hasExecuted from its first completed command.
-	isInGroup, hasExecuted bool
+	// isInGroup is set from the group's first message, hasBound from its first portal, and hasExecuted from its first completed command.
+	isInGroup, hasBound, hasExecuted bool
 	// created has the group's new statements, and undescribedNames those of the attempt that may lack a description.
 	created          []createdStatement
 	undescribedNames []string
@@ -85,7 +85,7 @@ func (t *statementTracker) restart(context attemptContext) {
 func (t *statementTracker) clearGroup() {
 	t.clearPending()
 	clear(t.created)
-	t.created, t.isInGroup, t.hasExecuted = t.created[:0], false, false
+	t.created, t.isInGroup, t.hasBound, t.hasExecuted = t.created[:0], false, false, false
 }
 
 func (t *statementTracker) clearPending() {
@@ -312,6 +312,7 @@ func (t *statementTracker) noteResponse(message []byte) (isHidden bool) {
 			t.create(name, answered.prepared)
 		}
 	case '2':
+		t.hasBound = true
 		t.bindPortal(answered.portalName, t.find(name))
 	case '3':
 		if !answered.isAboutPortal {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -19,6 +20,8 @@ import (
 //     ReadyForQuery of the first part, and routes the remainder as a new span.
 //  3. A READ ONLY transaction that becomes READ WRITE or SERIALIZABLE is replayed on the primary. If it cannot be, the gateway
 //     refuses the statement.
+//  4. Restoring a prepared statement takes a snapshot, so it never precedes a LOCK or SET TRANSACTION of the same group in an
+//     open block. The router splits a Query after those, and otherwise leaves out the restoration.
 
 var errPinnedToReplica = &pgwire.Error{Code: pgerrcode.AdminShutdown, Hint: "Connect again.",
 	Message: "terminating connection because its statement needs the primary, but a READ ONLY transaction has left state that only its replica has"}
@@ -125,22 +128,57 @@ func (s *session) splitBeforeMessage(messageType byte, isRequestStart bool) (isS
 	return true
 }
 
-// splitQuery returns the part of message, the latest one of s.reader, that belongs to a replica's transaction block.
+// splitQuery returns the part of message, the latest one of s.reader, that has to be a request of its own.
 // The reader then returns the message again, with spaces instead of that part, so that the positions in errors stay valid.
 func (s *session) splitQuery(message []byte) []byte {
-	if message[0] != 'Q' || s.primary == nil || s.span.isSkipping || !s.routing.IsInReplicaTransaction() {
+	if message[0] != 'Q' || s.span.isSkipping {
 		return message
 	}
-	sql := getSourceText(string(message))
-	for control, nextOffset := range statement.ListControls(sql, s.getDialect()) {
+	isInReplicaTransaction := s.primary != nil && s.routing.IsInReplicaTransaction()
+	mayRestore := s.routing.Status() == 'T' && s.span.isAtGroupStart() && len(s.statements.byName) > 0
+	if !isInReplicaTransaction && !mayRestore {
+		return message
+	}
+	sql, offset := getSourceText(string(message)), 0
+	if mayRestore {
+		offset = findRestorationOffset(sql, s.getDialect())
+	}
+	if offset == 0 && isInReplicaTransaction {
+		offset = findOffsetAfterBlock(sql, s.getDialect())
+	}
+	if offset == 0 {
+		return message
+	}
+	copy(message[pgwire.HeaderSize:], strings.Repeat(" ", offset))
+	s.reader.Start -= len(message)
+	s.controls.splitEnd = 'Q'
+	return pgwire.AppendMessage(nil, 'Q', sql[:offset], pgwire.Terminator)
+}
+
+// findOffsetAfterBlock returns the offset of the first statement of sql that follows a COMMIT or ROLLBACK, or 0 if there is none.
+func findOffsetAfterBlock(sql string, dialect statement.Dialect) int {
+	for control, nextOffset := range statement.ListControls(sql, dialect) {
 		if control == statement.ControlEnd && nextOffset < len(sql) {
-			copy(message[pgwire.HeaderSize:], strings.Repeat(" ", nextOffset))
-			s.reader.Start -= len(message)
-			s.controls.splitEnd = 'Q'
-			return pgwire.AppendMessage(nil, 'Q', sql[:nextOffset], pgwire.Terminator)
+			return nextOffset
 		}
 	}
-	return message
+	return 0
+}
+
+// syntaxSettingPattern matches each command that can change how a later Query is decoded. The rest of its own Query is not affected.
+var syntaxSettingPattern = regexp.MustCompile(`(?i)encoding|names|conforming|reset`)
+
+// findRestorationOffset returns the offset in sql before which its prepared statements must not be restored, or 0 if it needs or allows no split.
+func findRestorationOffset(sql string, dialect statement.Dialect) int {
+	offset := statement.GetSnapshotFreePrefixSize(sql, dialect)
+	if offset == 0 {
+		return 0
+	}
+	if use := statement.FindPreparedUse(sql[offset:], dialect); len(use.Commands) == 0 && !use.MayUseAny ||
+		dependsOnSyntax(sql[offset:]) && syntaxSettingPattern.MatchString(sql[:offset]) {
+		return 0
+	}
+	return offset
 }
 
 // hideSplit removes the ReadyForQuery with which output ends, if it answers the first part of a split group.
