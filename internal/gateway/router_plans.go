@@ -188,7 +188,8 @@ func (s *session) discardPlans() bool {
 
 // handOverBackend precedes the first request after attach. If it returns false, the router has to use another connection.
 func (s *session) handOverBackend(attach routerlink.Attach) bool {
-	if attach.IsSameSession {
+	// No other session gets a private or pinned connection. A router of release 4bb018a does not set IsSameSession.
+	if attach.IsSameSession || s.router.isPrivate || s.isPinned() {
 		return true
 	}
 	p, catalogRevision := &s.router.plans, s.server.config.Publisher.CatalogRevision()

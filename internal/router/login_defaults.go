@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,24 @@ func (p *pool) addDefaults(hello routerlink.Hello) routerlink.Hello {
 		hello.Defaults, hello.DefaultsHash = &routerlink.LoginDefaults{Role: defaults.Role}, p.grant.DefaultsHash
 	}
 	return hello
+}
+
+// listConfiguredNames returns the custom parameters to which the server's configuration gave a value at the login of grant.
+func listConfiguredNames(grant routerlink.Grant) (names []string) {
+	if grant.Defaults == nil {
+		return nil
+	}
+	for _, setting := range routerlink.Settings(grant.Defaults.Server).Decode() {
+		if statement.IsCustomSettingName(setting.Name) && setting.Value != "" {
+			names = append(names, setting.Name)
+		}
+	}
+	return names
+}
+
+// hasDefault reports whether the role, the startup message or, for a custom parameter, the server's configuration gives name a value.
+func (p *pool) hasDefault(name string) bool {
+	return slices.Contains(p.grant.StatedNames, name) || slices.Contains(listConfiguredNames(p.grant), name)
 }
 
 // listDefaultsSQL returns each "name=value" that has applied to the backend's login, in ascending order of precedence.

@@ -50,7 +50,8 @@ func newPool(parameters map[string]string, client pgwire.Peer, grant routerlink.
 		return created
 	}
 	parts := []string{client.TLSVersion, client.TLSCipher, grant.DefaultsHash, grant.HostRulesHash,
-		pgwire.EncodeUint32(uint32(len(grant.Ticket))), string(grant.Ticket), strconv.FormatBool(grant.Credentials != nil)}
+		pgwire.EncodeUint32(uint32(len(grant.Ticket))), string(grant.Ticket), strconv.FormatBool(grant.Credentials != nil),
+		strings.Join(listConfiguredNames(grant), ",")}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		parts = append(parts, name, parameters[name])
 	}

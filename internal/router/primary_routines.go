@@ -54,11 +54,16 @@ var (
 	WHERE p.oid >= 16384 AND nspname <> 'slipstream'
 	UNION ALL SELECT ` + formatHex("name") + `, false, '', ` + formatHex("tree") + ` FROM ` + relationPartsSQL + ` WHERE ` + hasEffectsSQL
 	// listDependenciesSQL returns rows of two definitionName, of which the first uses the second. 1255 is pg_proc, and 1259 pg_class.
+	// A table also uses its partitions and children, and the tables whose foreign keys cascade from it or assign a value.
 	listDependenciesSQL = `SELECT DISTINCT ` + formatHex("dependent.name") + `, dependent.catalog = 1255,
 		` + formatHex("coalesce(proname, relname)") + `, refclassid = 1255
 	FROM (SELECT catalog, oid, name FROM ` + relationPartsSQL + ` UNION ALL SELECT tableoid, oid, proname FROM pg_catalog.pg_proc) dependent
 	JOIN pg_catalog.pg_depend ON classid = dependent.catalog AND objid = dependent.oid AND refobjid >= 16384 AND refclassid IN (1255, 1259)
-	LEFT JOIN pg_catalog.pg_proc p ON refclassid = 1255 AND p.oid = refobjid LEFT JOIN pg_catalog.pg_class c ON refclassid = 1259 AND c.oid = refobjid`
+	LEFT JOIN pg_catalog.pg_proc p ON refclassid = 1255 AND p.oid = refobjid LEFT JOIN pg_catalog.pg_class c ON refclassid = 1259 AND c.oid = refobjid
+	UNION SELECT ` + formatHex("named.relname") + `, false, ` + formatHex("written.relname") + `, false
+	FROM (SELECT inhparent, inhrelid FROM pg_catalog.pg_inherits UNION ALL SELECT confrelid, conrelid FROM pg_catalog.pg_constraint
+		WHERE confdeltype IN ('c', 'd', 'n') OR confupdtype IN ('c', 'd', 'n')) link(named_oid, written_oid)
+	JOIN pg_catalog.pg_class named ON named.oid = named_oid JOIN pg_catalog.pg_class written ON written.oid = written_oid`
 )
 
 // formatHex returns SQL for the bytes of a text, which may have no equivalent in the client's encoding.

@@ -32,6 +32,9 @@ func (p *pool) formatSettingsQuery(present, target []routerlink.Setting) string 
 		case hasRole(setting):
 			finalCommands = append(finalCommands, command)
 		case setting.Name == "role":
+			if previous == nil && p.hasDefault("role") { // A new backend has that default, and not "none".
+				commands = slices.Insert(commands, 0, command)
+			}
 		case previous != nil && *previous == setting:
 		case setting.Name == "statement_timeout": // It applies to the commands that follow.
 			finalCommands = append(finalCommands, command)
@@ -44,7 +47,8 @@ func (p *pool) formatSettingsQuery(present, target []routerlink.Setting) string 
 
 func (p *pool) formatAssignment(setting routerlink.Setting) string {
 	// A placeholder is empty after RESET or SET LOCAL. A backend that has loaded the parameter's library would refuse that value.
-	if setting.IsPlaceholder && setting.Value == "" && !slices.Contains(p.grant.StatedNames, setting.Name) {
+	// One with a default is empty only by an assignment.
+	if setting.IsPlaceholder && setting.Value == "" && !p.hasDefault(setting.Name) {
 		return "RESET " + quoteName(setting.Name)
 	}
 	if !slices.Contains(quotedListSettings, setting.Name) {
