@@ -36,7 +36,8 @@ func TestReattachOfPreviousRouter(t *testing.T) {
 		"pinned session":     {"DECLARE held CURSOR WITH HOLD FOR SELECT round_price()", "FETCH held"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			socket, err := net.Dial(pgconn.NetworkAddress(replica.Host, replica.Port))
+			network, address := pgconn.NetworkAddress(replica.Host, replica.Port)
+			socket, err := net.Dial(network, address)
 			testsupport.RequireNoError(t, err)
 			defer socket.Close()
 			reader := pgwire.NewMessageReader(socket, 1<<10)
