@@ -207,3 +207,14 @@ func TestKeyWithEmptyDimensionIdentifiesItsOwnRow(t *testing.T) {
 	c.ExecPrimary(t, "DELETE FROM routine WHERE name = 'cast'")
 	checkExact(t, c, query, "is not replicated")
 }
+
+// The type seg has no binary format, so the copy searches the primary for an array with an empty dimension.
+func TestRangeOfArraysIsCopiedAsText(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", Fixture: `
+		CREATE EXTENSION seg; CREATE TYPE version_range AS RANGE (SUBTYPE = oid[]);
+		CREATE TABLE ordinary (versions version_range, tolerance seg); INSERT INTO ordinary VALUES (version_range('{}', '{1,2}')), (version_range('{1}', NULL));
+		CREATE TABLE lossy AS SELECT version_range(''::oidvector::oid[], '{1}') AS versions`})
+	checkExact(t, c, "SELECT array_agg(versions ORDER BY versions)::text FROM ordinary", "is not replicated")
+	checkRefused(t, connectReplica(t, c), "TABLE lossy", "a dimension of length 0")
+}

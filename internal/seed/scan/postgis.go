@@ -17,7 +17,7 @@ WITH RECURSIVE part(type_oid, expression) AS (
         VALUES (typbasetype, expression), (typelem, format('unnest(%s)', expression))
         UNION ALL SELECT atttypid, format('(%s).%I', expression, attname) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
         UNION ALL SELECT rngtypid, format('unnest(%s)', expression) FROM pg_range WHERE rngmultitypid = t.oid
-        UNION ALL SELECT rngsubtype, format('unnest(ARRAY[lower(%1$s), upper(%1$s)])', expression) FROM pg_range WHERE rngtypid = t.oid) inner_part)`
+        UNION ALL SELECT rngsubtype, format('%s(%s)', bound, expression) FROM pg_range, unnest('{lower,upper}'::text[]) bound WHERE rngtypid = t.oid) inner_part)`
 
 // shapeConditionSQL returns the condition that a row of table $1 has a value of the PostGIS types $5 in its columns $2, at any depth of their types,
 // whose text matches $3 and for which $4 holds. It is NULL if they hold no geometry. In $4, the value is shape and its schema is %1$s.
