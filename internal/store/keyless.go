@@ -18,6 +18,9 @@ const (
 	maxOrderedTerms = 2
 )
 
+// candidateAgeSQL has the order of age(candidate.xmin). The gateway replaces that function with one that reads two settings in each call.
+const candidateAgeSQL = "((SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8 + 2147483648) - candidate.xmin::text::int8) & 4294967295"
+
 // hasPlainType reports whether the type has a built-in hash function, and one image for each value of the primary.
 func (c column) hasPlainType() bool {
 	return c.getHashing() != rowset.HashNone ||
@@ -54,7 +57,7 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addCollatedColumns(built)
 	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
-	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
+	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, "+candidateAgeSQL
 	if len(d.hashedColumns) < len(d.columns) {
 		condition = d.formatSharedScan(columns, values, built.formatSource()) + " AND " + condition
 	} else {
