@@ -81,6 +81,8 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 			OR class = 'extension' AND error <> '' AND NOT definition ?& '{memberSignatures,memberNames}'
 			OR class = 'type' AND definition ->> 'kind' = 'r' AND NOT definition ? 'multirange'
 			OR class = 'function' AND definition ->> 'kind' = 'a' AND strpos(definition ->> 'create', '`+movingAggregateClause+`') = 0
+		UNION (SELECT 'opclass', jsonb_array_elements_text(definition -> 'defaultOperatorClasses')::oid, 0 FROM slipstream.object WHERE class = 'database'
+			EXCEPT SELECT class, oid, 0 FROM slipstream.object WHERE class = 'opclass')
 		UNION SELECT 'comment', oid, -1 FROM slipstream.list_tables_without_constraint_list() oid
 		ORDER BY oid`)
 	if len(unchecked) == 0 {
@@ -124,6 +126,9 @@ func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []d
 		}
 		if tables := oids[description.ClassMembers]; tables != nil && batchError == nil {
 			_, batchError = primary.Exec(batchCtx, "SELECT slipstream.repeat_indexes($1)", tables)
+		}
+		if classes := oids[classOperatorClass]; classes != nil && batchError == nil {
+			_, batchError = primary.Exec(batchCtx, "SELECT slipstream.repeat_operator_classes($1)", classes)
 		}
 		cancel()
 		if serverError, ok := errors.AsType[*pgconn.PgError](batchError); ok && serverError.Code == pgerrcode.UndefinedFunction {

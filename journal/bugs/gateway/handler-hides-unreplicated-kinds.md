@@ -11,6 +11,6 @@ without its library or grouped by a temporal key. `pg_foreign_server` and simila
 Under a handler, a function is refused if its library can look up a missing foreign server, or can depend on a preload that the store lacks.
 While an earlier release's description lacks the names of an absent extension's members or of the primary's locales, a handler that could need them is refused too.
 
-**Limit.** A store that was seeded by an earlier release has no placeholder for an existing class of the new kinds until its next seed.
+An upgraded store [requests the classes that it lacks](upgraded-store-lacks-operator-class.md).
 
 **Tests.** `TestObjectOfAnUnreplicatedKindIsRefusedAndNotMissed` and `TestDescriptionOfAnEarlierRelayHidesNoMissingObject`.

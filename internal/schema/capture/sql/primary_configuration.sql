@@ -236,6 +236,8 @@ BEGIN
             AND (to_jsonb(m) -> 'inherit_option')::boolean IS NOT FALSE ORDER BY 1),
         'majorVersion', current_setting('server_version_num')::integer / 10000,
         'undescribedObjects', slipstream.list_undescribed_objects(),
+        'defaultOperatorClasses', ARRAY(SELECT (entry ->> 'oid')::bigint
+            FROM slipstream.describe_objects('opclass', ARRAY(SELECT oid FROM pg_opclass WHERE oid >= 16384), false) entry ORDER BY 1),
         'hasLargeObjects', slipstream.has_large_objects(), 'collationVersions', slipstream.list_collation_versions(),
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))

@@ -21,6 +21,11 @@ CREATE OR REPLACE FUNCTION slipstream.repeat_indexes(tables oid[]) RETURNS void 
     SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(tables, 'rpm'))));
 $$;
 
+-- Emits default operator classes at the request of a replica that lacks them (unchecked.go). Release 4bb018a described only those that replace a built-in one.
+CREATE OR REPLACE FUNCTION slipstream.repeat_operator_classes(classes oid[]) RETURNS void LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_objects('opclass', classes, false) entry));
+$$;
+
 -- Emits what release d656498 did not describe: the constraints of domains, and the members and policies of extensions.
 CREATE OR REPLACE FUNCTION slipstream.complete_descriptions(domains oid[], extensions oid[]) RETURNS void
 LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
