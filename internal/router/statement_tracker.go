@@ -33,6 +33,8 @@ type statementTracker struct {
 	portalCommands map[string][]statement.PreparedCommand
 	// isInGroup is set from the group's first message, hasBound from its first portal, and hasExecuted from its first completed command.
 	isInGroup, hasBound, hasExecuted bool
+	// mayHaveAssigned is set from the group's first command that can change a setting.
+	mayHaveAssigned bool
 	// created has the group's new statements, and undescribedNames those of the attempt that may lack a description.
 	created          []createdStatement
 	undescribedNames []string
@@ -85,7 +87,7 @@ func (t *statementTracker) restart(context attemptContext) {
 func (t *statementTracker) clearGroup() {
 	t.clearPending()
 	clear(t.created)
-	t.created, t.isInGroup, t.hasBound, t.hasExecuted = t.created[:0], false, false, false
+	t.created, t.isInGroup, t.hasBound, t.hasExecuted, t.mayHaveAssigned = t.created[:0], false, false, false, false
 }
 
 func (t *statementTracker) clearPending() {
@@ -133,7 +135,7 @@ func (t *statementTracker) set(name string, prepared *preparedStatement) {
 func (t *statementTracker) create(name string, prepared *preparedStatement) {
 	t.set(name, prepared)
 	t.copies[name] = statementCopy{statementID: prepared.id, sequence: prepared.id, definition: prepared.statementDefinition}
-	t.created = append(t.created, createdStatement{name, prepared, t.hasExecuted})
+	t.created = append(t.created, createdStatement{name, prepared, t.mayHaveAssigned})
 }
 
 func (t *statementTracker) remove(name string) {
@@ -293,6 +295,9 @@ func (t *statementTracker) addPending(next pendingMessage) {
 	t.pending = append(t.pending, next)
 }
 
+// settingPreservingTags are those of the commands that cannot change a setting for which AffectsAnalysis is true.
+var settingPreservingTags = map[string]bool{"BEGIN": true, "START TRANSACTION": true, "SAVEPOINT": true, "PREPARE": true, "DEALLOCATE": true}
+
 // noteResponse reports whether message answers the router's own Describe.
 func (t *statementTracker) noteResponse(message []byte) (isHidden bool) {
 	if !t.hasPendingMessages() {
@@ -326,10 +331,11 @@ func (t *statementTracker) noteResponse(message []byte) (isHidden bool) {
 			return isHidden
 		}
 	case 'C':
-		t.noteCommandTag(answered, bytes.TrimSuffix(message[pgwire.HeaderSize:], []byte(pgwire.Terminator)))
-		t.hasExecuted = true
+		tag := bytes.TrimSuffix(message[pgwire.HeaderSize:], []byte(pgwire.Terminator))
+		t.noteCommandTag(answered, tag)
+		t.hasExecuted, t.mayHaveAssigned = true, t.mayHaveAssigned || !settingPreservingTags[string(tag)]
 	case 'I', 's':
-		t.hasExecuted = true
+		t.hasExecuted, t.mayHaveAssigned = true, true
 	default:
 		return false
 	}

@@ -58,7 +58,11 @@ func testRestoredProcedureCommits(t *testing.T, f *fleet) {
 }
 
 func testPrepareKeepsFormatsOfItsQuery(t *testing.T, f *fleet) {
-	c := f.connect(t)
+	c := f.connect(t, "timezone=UTC")
+	c.expect("BEGIN; PREPARE midnight AS SELECT '2020-01-01'::timestamptz = '2020-01-01 00:00 UTC'; COMMIT; SET TIME ZONE 'Asia/Tokyo'",
+		"TimeZone=Asia/Tokyo I")
+	c.expect("EXECUTE midnight; "+onReplica, "t t I")
+
 	c.expect("BEGIN; SET LOCAL DateStyle = 'ISO, DMY'; PREPARE day AS SELECT '01/02/2020'::date; COMMIT", "I")
 	var checkErr error
 	if response := c.query("EXECUTE day"); response != "2020-02-01 I" {

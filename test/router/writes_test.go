@@ -175,7 +175,8 @@ func testSettingsFollowWrites(t *testing.T, f *fleet) {
 	c.expect("BEGIN; SET ROLE auditor; COMMIT", "I")
 	c.expect(read, "t 2 north 4MB auditor I")
 	c.expect("DELETE FROM event", "!42501 I")
-	c.expect("RESET ROLE; SET default_transaction_read_only = on", "I")
+	// Without the query, the primary would run the SET while the replica lags, and report the value one request earlier.
+	c.expect("RESET ROLE; SET default_transaction_read_only = on; "+onReplica, "t I")
 	c.expect("DELETE FROM event", "!25006 default_transaction_read_only=on I")
 	c.expect(onReplica, "t default_transaction_read_only=off I")
 
