@@ -148,7 +148,9 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	for _, conn := range []*pgx.Conn{beforeCreation, beforeRequest, duringCopy} {
 		pgtest.Exec(t, conn, "ROLLBACK")
 	}
-	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname !~ '^slipstream_(object|trigger|setting|link)_')")
+	// Only the permanent guards of catalogs remain.
+	p.waitForStore(`SELECT NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname !~ '^slipstream_(object|trigger|setting|link)_'
+		AND stxname NOT IN (SELECT guard FROM slipstream.list_guarded_catalogs()))`)
 	stop()
 	_, err := p.reader.PgConn().CopyTo(ctx, io.Discard, "COPY t TO STDOUT")
 	p.must(err)

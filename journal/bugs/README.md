@@ -10,19 +10,23 @@
 - [CLUSTER and GRANT in one transaction caused a copy](access/cluster-then-grant.md)
 - [Continuous role changes blocked all reads](access/continuous-role-changes.md)
 - [ALTER DATABASE ... SET role stopped the relay](access/database-role-default.md)
+- [Replicas kept old passwords after Slipstream's former role was demoted](access/demoted-owner-of-the-set-up.md)
 - [The exceptions that the documents made](access/documented-exceptions.md)
 - [The database's owner could not dump the primary](access/dump-by-owner.md)
 - [An index on an enum value prevented seeds without a superuser](access/enum-as-user-code.md)
 - [A failed login showed whether its role exists](access/failed-login-shows-a-role.md)
+- [A failed login showed which roles had logged in from its address](access/failed-login-shows-earlier-logins.md)
 - [A fifth scan could read the primary](access/fifth-scan.md)
 - [A superuser's function with a privileged `SET` clause failed](access/function-with-superuser-setting.md)
 - [A GRANT on a built-in function forced a seed](access/grant-on-replaced-builtin.md)
 - [A grant to a built-in role applied to an older snapshot](access/grant-to-builtin-role.md)
 - [Grants on a schema restarted its tables' copies without end](access/grants-during-copy.md)
 - [A replica's login rules differed from the primary's](access/host-rule-differences.md)
+- [+pg_database_owner matched in host rules](access/host-rule-matches-database-owner.md)
 - [A backend's crash lost the loaded rules of pg_hba.conf](access/host-rules-after-backend-crash.md)
 - [A member of pg_read_all_data could read the rules of pg_hba.conf](access/host-rules-read-by-pg-read-all-data.md)
 - [The table of host rules kept default privileges](access/host-rules-table-privileges.md)
+- [pg_stats showed values that a policy hides](access/index-statistics-show-hidden-rows.md)
 - [Invalid bytes in a catalog stopped all replicas](access/invalid-catalog-bytes.md)
 - [A client logged in with another role's password in a LATIN1 database](access/login-name-encoding.md)
 - [A table that loses its key in an inaccessible schema rejects updates](access/lost-key-in-inaccessible-schema.md)
@@ -40,8 +44,10 @@
 - [Moving a privilege to a group denied it for a moment](access/privilege-moved-to-group.md)
 - [A privilege of one role ended the transactions of a pool's other roles](access/privilege-of-another-role.md)
 - [A superuser's member broke an empty ACL, and made policies end all readers](access/proxy-side-effects.md)
+- [Revoked built-in functions had public copies](access/public-copies-of-revoked-functions.md)
 - [A quoted name in a pg_hba.conf list became a keyword](access/quoted-name-in-host-rule-list.md)
 - [The reader's password showed in pg_stat_statements](access/reader-password-in-statistics.md)
+- [Replicas ignored a new host rule while `postgresql.conf` had a mistake](access/reload-without-a-load-time.md)
 - [A replaced built-in function needs privileges on others](access/replaced-function-needs-privileges.md)
 - [A REVOKE showed before the membership that replaced it](access/revocation-before-membership.md)
 - [A REVOKE that awaited a synchronous standby was reordered](access/revoke-awaiting-standby.md)
@@ -71,7 +77,11 @@
 - [A schema change missed a description that another session was updating](apply/description-missed-during-update.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](apply/equal-keys-beside-shadow-table.md)
 - [The test of 64 workers ran at most nine](apply/handoff-test-with-few-workers.md)
+- [Rows kept an earlier transaction's identity value](apply/identity-update-without-a-lock.md)
+- [Apply compared keys unlike their index](apply/key-equality-of-the-index.md)
 - [Equal rows of a keyless table counted as different if an array once had a NULL](apply/keyless-array-flags.md)
+- [Keyless deletes took half as much CPU time again](apply/keyless-delete-called-the-guarded-age.md)
+- [A keyless delete took a similar row, or missed an identical one](apply/keyless-delete-of-a-similar-row.md)
 - [Each delete of a keyless row sorted all its duplicates](apply/keyless-duplicates.md)
 - [Packed 64-bit IDs made a keyless table's updates quadratic](apply/keyless-packed-ids.md)
 - [A keyless table was scanned once for each deleted row](apply/keyless-row-lookup.md)
@@ -88,6 +98,7 @@
 - [The shadow table of a rewrite compared keys with their old collation](apply/shadow-table-with-old-collation.md)
 - [Pending rows with a costly index stalled all tables](apply/slow-pending-rows.md)
 - [A stream missed a CLUSTER, and no Stream Abort showed it](apply/stale-catalog-without-stream-abort.md)
+- [Readers and login triggers used deferred tables](apply/stale-deferred-table.md)
 - [A stream of transaction 0 started a new log](apply/stream-of-transaction-zero.md)
 - [system_user was NULL in a parallel worker](apply/system-user-in-parallel-worker.md)
 - [A loop of TRUNCATE and INSERT stalled all tables](apply/truncate-loop.md)
@@ -104,16 +115,27 @@
 - [A second command without an event trigger hid a conversion](capture/conversion-before-untriggered-command.md)
 - [Later commands hid a conversion, and audits skipped four catalogs](capture/conversion-evidence.md)
 - [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](capture/ddl-after-explain-analyze.md)
+- [Teardown and repairs dropped a user's views and columns](capture/dropped-dependent-objects.md)
 - [Nodes returned to a former primary after a dump was restored elsewhere](capture/former-primary-of-another-system.md)
+- [Teardown left two functions of bbbd2b3](capture/functions-left-by-teardown.md)
+- [A GRANT failed beside a change of a replica identity](capture/grant-beside-identity-change.md)
+- [A GRANT waited for a table that it did not name](capture/grant-waited-for-other-tables.md)
 - [A second command hid a rewrite without event triggers](capture/hidden-rewrite.md)
 - [JIT compilation delayed preflight and each start of a relay](capture/jit-delayed-preflight.md)
+- [A monitoring session kept relays from repairing the set-up](capture/monitoring-delayed-repair.md)
 - [An object was lost if it reused the name of one that was dropped without capture](capture/name-reused-after-uncaptured-drop.md)
 - [A function, type or view without an event trigger caused a seed](capture/objects-created-without-triggers.md)
+- [Users' publications and dumps include Slipstream's objects](capture/objects-in-publications-and-dumps.md)
 - [Options for open issues of capture](capture/open-capture-issues.md)
+- [A relay repaired its objects in the middle of a paused restore](capture/paused-restore.md)
+- [A probe covered a commit that had not sent its invalidations](capture/probe-before-invalidation.md)
 - [An open transaction locked the publication](capture/publication-lock.md)
 - [A new publication failed the updates of a busy table](capture/publication-of-a-busy-table.md)
+- [A migration in one query string took quadratic time](capture/quadratic-migration-script.md)
+- [A rolling upgrade from d656498 lost a password change](capture/relay-of-the-first-release.md)
 - [Statements that can still fail on the primary](capture/remaining-failures-on-the-primary.md)
 - [pg_repack of a whole database caused a seed](capture/repack-of-capture-tables.md)
+- [REINDEX of a catalog was the deadlock victim of a repeated set-up](capture/repeated-setup-deadlock.md)
 - [A replaced `_RETURN` rule was not captured](capture/replaced-view-rule.md)
 - [A restore went unnoticed after a commit without a time](capture/restore-after-optional-commit.md)
 - [A restore by sections failed](capture/restore-by-sections.md)
@@ -122,14 +144,21 @@
 - [A restored primary went unnoticed](capture/restored-primary.md)
 - [The capture's locks made a user's write a deadlock victim](capture/role-catalog-deadlock.md)
 - [pg_get_serial_sequence was NULL](capture/serial-sequences.md)
+- [Overlapping SERIALIZABLE migrations failed, or made replicas seed](capture/serializable-migrations.md)
+- [A session kept the text of a long query](capture/session-kept-query-text.md)
+- [SET UNLOGGED failed after comments and constants that look like a command](capture/set-unlogged-after-misleading-text.md)
+- [SET UNLOGGED failed where capture did not find its table](capture/set-unlogged-in-routines.md)
 - [SET UNLOGGED failed on the primary](capture/set-unlogged-statements.md)
 - [A repeated set-up that needed over 10 s never finished](capture/set-up-within-poll-timeout.md)
 - [A slow audit prevented all heartbeats](capture/slow-audit-blocks-heartbeats.md)
 - [Creating a table read the deleted rows of earlier staged tables](capture/staging-publications-in-rotation.md)
 - [A database at its connection limit failed teardown](capture/teardown-beside-closed-database.md)
 - [Teardown made running DDL fail](capture/teardown-beside-ddl.md)
+- [teardown and repairs could fail pg_dump --jobs](capture/teardown-beside-dump.md)
 - [teardown dropped the slot of a template database](capture/teardown-beside-template-database.md)
+- [Teardown dropped the slots of another database's relays](capture/teardown-of-unreadable-database.md)
 - [Teardown left the publication](capture/teardown-without-schema.md)
+- [Three changes were noticed late or never](capture/unnoticed-changes.md)
 - [A change without event triggers left old answers fresh](capture/untriggered-change-served-as-fresh.md)
 - [Users' event triggers ran inside set-up](capture/user-event-triggers-in-set-up.md)
 - [Set-up and teardown dropped users' data](capture/users-objects-in-own-schema.md)
@@ -158,6 +187,7 @@
 - [DETACH PARTITION or VACUUM FULL hid a conversion](definitions/conversion-before-detach.md)
 - [A view with CYCLE marks was refused, and two errors did not name replication](definitions/cycle-marks-and-unreplicated-kinds.md)
 - [Dropping a default that only a partition had, while adding a column, caused a seed](definitions/default-of-a-child-only.md)
+- [information_schema omitted a domain's default](definitions/default-of-domain.md)
 - [A default operator class was ignored for computed values](definitions/default-operator-class-on-computed-values.md)
 - [Definitions that could not be loaded stopped all reads](definitions/definition-load.md)
 - [Apply kept the table definitions of a replaced store](definitions/definitions-of-replaced-store.md)
@@ -213,6 +243,7 @@
 - [A transaction with 1,000 partition commands stalled all reads](definitions/partition-loops.md)
 - [Pruning skipped a refused partition](definitions/partition-violation-and-pruning.md)
 - [A partitioned default partition was copied after a detach](definitions/partitioned-default-after-detach.md)
+- [NOT LEAKPROOF on a built-in function was ignored](definitions/planner-properties-of-builtins.md)
 - [PostGIS values changed on their way to a replica](definitions/postgis-values.md)
 - [A function that sets client_min_messages was refused beside the word xmin](definitions/quiet-function-beside-xmin.md)
 - [A table stayed refused after SET EXPRESSION had removed the cause](definitions/refusal-after-set-expression.md)
@@ -220,6 +251,7 @@
 - [A rename stalled apply if many indexes named the object](definitions/rename-with-many-indexes.md)
 - [A new partition that its transaction renamed read as empty](definitions/renamed-new-partition.md)
 - [Multirange types and range constructors had wrong names](definitions/renamed-range-parts.md)
+- [The upgrade from bbbd2b3 made replicas seed](definitions/renumbering-and-row-indexes.md)
 - [A repeated query ran dblink twice](definitions/repeated-dblink.md)
 - [Many commands on one object in one transaction took quadratic time](definitions/repeated-descriptions.md)
 - [A replica-only index with a name that the primary starts to use](definitions/replica-index-names.md)
@@ -257,6 +289,7 @@
 
 - [Apply's sessions used up the clients' connection slots](gateway/apply-takes-client-slots.md)
 - [A binary parameter of set_config was refused](gateway/binary-demand-parameter.md)
+- [A cast of an earlier enum label failed after `ADD VALUE`](gateway/cast-of-an-earlier-label.md)
 - [A transaction's first query used definitions from before its snapshot](gateway/catalog-cache-after-begin.md)
 - [An exception handler hid a guard's error](gateway/caught-guard-error.md)
 - [Replacing a view with a quoted name ended unrelated readers](gateway/changed-quoted-names.md)
@@ -264,22 +297,28 @@
 - [system_user was NULL, and a SECURITY DEFINER function saw no client addresses](gateway/client-identity-functions.md)
 - [The name of a closed held cursor needed no snapshot](gateway/closed-held-cursor-name.md)
 - [A demand in a combined startup option was lost](gateway/combined-startup-options.md)
+- [A notice showed unpublished rows after SET ... TO DEFAULT](gateway/computed-isolation-reset.md)
 - [Computed SQL escaped the checks by name](gateway/computed-names.md)
+- [An older snapshot converted values to a later type](gateway/conversion-on-old-snapshot.md)
 - [Some DDL ended every running transaction](gateway/ddl-that-ends-all-readers.md)
 - [Statements reached deferred objects without their names](gateway/deferred-objects-without-a-name.md)
 - [A function lost its demand if no parenthesis followed an ASCII word](gateway/demand-of-non-ascii-function.md)
 - [sslnegotiation=direct failed with an obscure error](gateway/direct-tls.md)
 - [The documents contradicted each other](gateway/document-contradictions.md)
+- [A view hid what its extension's function does](gateway/effects-by-oid.md)
 - [A later assignment or a handler erased a demand](gateway/erased-demands.md)
 - [A function's error came from a snapshot that missed its demand](gateway/error-from-stale-snapshot.md)
 - [set_config with an escape took the snapshot](gateway/escapes-in-set-config.md)
+- [Reads got 25001 on stores of 14 and 15 after pg_export_snapshot was replaced](gateway/export-of-a-later-snapshot.md)
 - [A fetch in a function lost the demands of its cursor](gateway/fetch-in-function.md)
 - [DDL after a Parse and Flush failed the next query](gateway/flushed-parse.md)
 - [A function's demand was guessed from words](gateway/function-demand-by-words.md)
 - [A first query was not repeated if its function had gained a trait](gateway/function-gains-a-trait.md)
+- [A short function could take an exclusive table lock](gateway/function-takes-table-lock.md)
 - [What the trace and the list of unavailable objects missed](gateway/gaps-of-the-trace.md)
 - [The gateway's own commands needed the client's privileges on built-in functions](gateway/gateway-calls-revoked-functions.md)
 - [A narrow client encoding let a handler hide a refusal](gateway/handler-and-client-encoding.md)
+- [Handlers and catalogs hid objects of kinds that are never replicated](gateway/handler-hides-unreplicated-kinds.md)
 - [A WITH HOLD cursor escaped all checks](gateway/held-cursor-checks.md)
 - [An exception handler hid the refusal of an advisory lock](gateway/hidden-advisory-lock-refusal.md)
 - [A raised client_min_messages still hides a computed xmin](gateway/hidden-trace.md)
@@ -299,21 +338,28 @@
 - [SJIS hid names from the gateway](gateway/multibyte-client-encoding.md)
 - [An older snapshot accepted a new enum label](gateway/new-label-on-old-snapshot.md)
 - [A notice revealed rows before its query's conflict](gateway/notice-before-conflict.md)
+- [A sequence's value was below that of a visible row](gateway/old-sequence-value.md)
 - [Preparing a write failed](gateway/preparing-a-write.md)
 - [One idle reader kept a table unreadable for all](gateway/reader-blocks-catch-up.md)
 - [Idle readers delayed a migration once for each table](gateway/readers-of-many-altered-tables.md)
 - [A cursor stayed usable after a refused FETCH](gateway/refused-fetch.md)
 - [A statement ran without a published snapshot](gateway/replaced-prepared-statement.md)
+- [A requirement that a domain's check stated during PREPARE was ignored](gateway/requirement-of-an-analysis.md)
 - [A caller erased its helper's demand](gateway/restored-demand.md)
 - [A query held the locks of an earlier transaction](gateway/retained-block-locks.md)
 - [A busy session's first query was not repeated](gateway/retained-block-not-repeated.md)
+- [A transaction that returned to the default staleness read rows of any age](gateway/return-to-default-staleness.md)
+- [Schema dumps succeeded with omissions, and a copied query turned off the guards](gateway/schema-dump-checks.md)
 - [Additions ended unrelated readers](gateway/scope-of-additions.md)
+- [Refused catalogs failed the description of an ordinary table](gateway/security-labels-join-refused-catalogs.md)
 - [A semicolon in a comment changed a result](gateway/semicolon-in-simple-query.md)
 - [A call that set a session's demand failed its transaction](gateway/session-demand-of-first-call.md)
 - [A local value hid a session's new demand](gateway/session-demand-under-local-value.md)
 - [A client that read a result slowly got an idle timeout](gateway/slow-client-idle-timeout.md)
+- [A policy on ssl_is_used() hid all rows](gateway/sslinfo-describes-the-socket.md)
 - [The gateway misjudged whether max_staleness was stated](gateway/stated-staleness.md)
 - [PREPARE and FETCH from a held cursor took a snapshot](gateway/statements-without-snapshot.md)
+- [`--store-setting slipstream.max_staleness` was ignored](gateway/store-setting-of-the-gateway.md)
 - [Dynamic SQL failed for a client with a narrower encoding](gateway/trace-in-client-encoding.md)
 - [The trace's message level stayed in the session](gateway/trace-message-level.md)
 - [The trace slowed EXECUTE with large values](gateway/trace-of-large-parameters.md)
@@ -322,6 +368,7 @@
 - [A reader that ignored signals stalled apply](gateway/uninterruptible-reader.md)
 - [A function with a handler was refused for a demand that it did not make](gateway/untaken-demand-beside-handler.md)
 - [A terminated session kept its connection](gateway/unwatched-sockets.md)
+- [After an upgrade, a handler still hid a default operator class](gateway/upgraded-store-lacks-operator-class.md)
 - [A word in a comment prevented the repetition of a query](gateway/words-taken-for-commands.md)
 
 ## Operations
@@ -330,6 +377,7 @@
 - [Bad values gave exit status 1](operations/exit-status-of-bad-values.md)
 - [DDL during a relay's upgrade made every replica seed](operations/function-language-at-upgrade.md)
 - [Two kills during its start deleted an intact store](operations/killed-store-start.md)
+- [Any local account could run the operator's commands](operations/local-accounts-without-a-token.md)
 - [Aggregates lost their moving-aggregate mode](operations/moving-aggregate.md)
 - [A restart of an old relay during a rolling upgrade made replicas reject every login](operations/old-relay-restarted-during-upgrade.md)
 - [preflight passed a primary that cannot work](operations/preflight-omissions.md)
@@ -338,18 +386,22 @@
 - [Each secret file had its own reader](operations/secret-files.md)
 - [A relay's upgrade failed a parallel dump](operations/upgrade-beside-parallel-dump.md)
 - [The first relay that is upgraded from d656498 waits for a dump or DDL](operations/upgrade-from-d656498-waits.md)
+- [`verify` reported a difference for a name that only the newer store quotes](operations/verify-with-newer-keywords.md)
 
 ## Relay
 
 - [Rows preceded a catalog write that awaited a synchronous standby](relay/catalog-write-awaiting-standby.md)
 - [A commit's timestamp doubled as a marker](relay/commit-time-as-marker.md)
 - [A lossy failover made a wal relay discard its log](relay/decoder-checkpoint-after-fork.md)
+- [A following relay adopted another database](relay/following-relay-adopted-other-database.md)
 - [A replica forgot that its store was wrong](relay/forgotten-wrong-store.md)
 - [Nodes returned to a former primary with the same timeline number](relay/former-primary-on-equal-timeline.md)
 - [Nodes returned to a former primary](relay/former-primary.md)
 - [A relay's restart beside a gap caused a seed](relay/gap-during-relay-restart.md)
 - [Large objects delayed heartbeats](relay/large-objects-delay-heartbeats.md)
+- [A replica served commits that it knew were lost](relay/lost-commits-served-without-a-seed.md)
 - [A mark that a change of relay skipped](relay/marks-after-relay-change.md)
+- [A relay missed a restart of the primary](relay/missed-restart-of-primary.md)
 - [Prepared writes differed from a standby's](relay/prepared-write-regressions.md)
 - [One start with an address of a promoted clone disabled a replica for good](relay/promoted-clone.md)
 - [`status` called the new primary a ready standby](relay/promoted-host-in-status.md)
@@ -359,20 +411,79 @@
 - [An upgraded relay was ready before its set-up](relay/relay-ready-before-set-up.md)
 - [Replicas refused their primary after a relay's start with a clone's DSN](relay/relay-with-dsn-of-clone.md)
 - [One start of a relay with the wrong database made replicas seed](relay/relay-with-wrong-database.md)
+- [A relay could still release a synchronous commit](relay/release-of-a-waiting-commit.md)
 - [A node did not recover from the removal of its own directories](relay/removed-directories.md)
+- [A replica moved to the relay of a former primary](relay/replica-moved-to-relay-of-former-primary.md)
+- [A restart of the primary moved the fleet to another system](relay/restart-moved-fleet-to-other-system.md)
 - [After a restore, a replica waited for a paused relay](relay/restore-beside-paused-relay.md)
 - [A relay that was upgraded during a dump wrote no heartbeats](relay/set-up-during-dump.md)
 - [A running relay's slot was dropped or taken](relay/slot-ownership.md)
+- [A slow job filled the relay's disk for good](relay/slow-job-filled-the-disk.md)
+- [Relays blocked a smart shutdown, and no node reported a retired relay's slot](relay/smart-shutdown-and-retired-slots.md)
 - [A relay acknowledged synchronous commits](relay/synchronous-acknowledgment.md)
+- [A relay that had been down followed the former of two primaries](relay/two-primaries-after-absence.md)
 - [An INSERT that awaited a synchronous standby made replicas stale](relay/visible-change-before-waiting-commit.md)
 - [A hold and a turn to seed that never ended](relay/waits-that-need-another-node.md)
 
 ## Router
 
+- [Canceled and abandoned requests ran, or ran again](router/canceled-requests-ran.md)
+- [A confirmed `min_lsn` was refused during an outage](router/confirmed-min-lsn-refused.md)
 - [A router kept replacing its connections](router/connection-churn.md)
+- [The router's connections outlived a partition](router/connections-outlive-partitions.md)
+- [A crashing query with wide rows reached four stores](router/crashing-query-reached-four-stores.md)
+- [A DELETE by ctid removed another row](router/ctid-of-another-server.md)
+- [Backends had other defaults than their session's login, and a disabled role kept writing](router/defaults-and-revocations.md)
+- [Ended transactions kept a pool full](router/ended-transactions-kept-their-slots.md)
+- [A migration ended sessions that had written other tables](router/export-waited-for-a-migration.md)
+- [A READ ONLY transaction saw two states after it fell back](router/fallback-has-two-snapshots.md)
+- [A function's write was acknowledged, but a replica had run it](router/hidden-writes-run-on-replica.md)
+- [The router ignored `channel_binding` and `require_auth`](router/ignored-channel-binding.md)
+- [A parameter above 1 MiB kept a write on a replica](router/large-bind-stays-on-replica.md)
+- [A write waited for each silent host in turn](router/logins-on-silent-hosts.md)
+- [Sessions were pinned for other sessions' code](router/needless-pins.md)
+- [A notification was written into the middle of a row](router/notification-inside-a-row.md)
+- [The allowlist moved three ordinary reads to the primary](router/ordinary-reads-moved-to-primary.md)
+- [An overridden default returned on the next backend](router/overridden-default-returned.md)
+- [Cached plans and compiled functions kept another client's values](router/plans-of-other-clients.md)
+- [A policy on the client's address gave one session two row sets](router/policy-sees-router-address.md)
+- [An application's pool missed its own writes](router/pool-misses-its-writes.md)
+- [The reset query of a pool needed the primary](router/pool-reset-needs-primary.md)
+- [A prepared constant gets the formats of the end of its request (open)](router/prepared-constant-has-later-formats.md)
+- [An upgraded replica ended the sessions of a router of 4bb018a](router/previous-router-lost-sessions.md)
+- [A backend of the primary kept one client's state for the next](router/primary-backend-passed-to-next-client.md)
+- [A read after a write was refused at once after a restart](router/read-after-restart-refused-at-once.md)
+- [A read went backwards on a primary with a synchronous standby](router/read-went-backwards-on-primary.md)
+- [Reads failed although another replica could answer](router/reads-gave-up-too-early.md)
+- [A router read from a former primary's replica, and from another installation](router/reads-of-another-history.md)
 - [A replica's refusal arrived before the probe that showed its fault](router/refusal-before-the-next-probe.md)
+- [The statements after a refused BEGIN committed one by one](router/refused-begin-autocommits.md)
+- [A relay forgot commits that awaited a synchronous standby](router/relay-forgot-commits-that-await-a-standby.md)
+- [A repeated read skipped the allowlist](router/repeated-read-skips-allowlist.md)
+- [A replica described itself to the primary's clients](router/replica-describes-the-server.md)
+- [Restoring a statement took the snapshot before a LOCK](router/restoration-took-an-early-snapshot.md)
+- [A restored CALL could not commit](router/restored-procedure-could-not-commit.md)
+- [A restored statement returned values of other types](router/restored-statement-had-other-types.md)
+- [The router kept the primary's former certificate authority](router/rotated-authority-of-primary.md)
+- [The router dropped statements that PostgreSQL keeps](router/router-dropped-valid-statements.md)
+- [Two routers could take all connections of the primary](router/routers-took-all-connections.md)
+- [SERIALIZABLE transactions committed an anomaly](router/serializable-reads-on-replica.md)
+- [An open session could not write after a restart without a relay](router/session-could-never-write.md)
+- [A session outlived the loss of its write](router/session-outlived-lost-write.md)
+- [A session ran another statement than it had prepared](router/session-ran-another-statement.md)
+- [`SET session.user_id` reached another client](router/setting-named-session.md)
+- [Settings changed, or ended their session, on another connection](router/settings-that-did-not-survive-restoration.md)
 - [Shared statements, computed commands and restores](router/shared-statements-and-lost-state.md)
+- [An imported snapshot was that of another replica](router/snapshot-of-another-replica.md)
+- [State that a definition leaves was lost or shared](router/state-behind-definitions.md)
+- [A trigger of a partition or of a cascade did not pin its session](router/state-behind-partitions-and-cascades.md)
+- [One prepared statement failed or delayed requests that did not use it](router/statements-failed-unrelated-requests.md)
+- [Policies and views tested the primary's OIDs on a replica](router/stored-oids-in-privilege-calls.md)
+- [A terminated query reported a cancellation](router/terminated-query-reports-cancellation.md)
+- [A read-write transaction ran on a replica](router/transaction-continues-on-replica.md)
+- [Three ways in which a routed write ran twice](router/writes-ran-twice.md)
 - [Writes that the router's reading of text missed](router/writes-that-text-misses.md)
+- [A router wrote to a former primary](router/writes-to-former-primary.md)
 
 ## Seeding
 
@@ -384,10 +495,12 @@
 - [Any change of a table restarted its copy](seeding/compatible-changes-during-copy.md)
 - [A rejected row restarted the copies of other tables](seeding/copies-across-rejected-rows.md)
 - [An open change of a type blocked the copy of every table](seeding/copy-beside-open-type-change.md)
+- [A copy that began during recovery lost a backfill](seeding/copy-during-recovery.md)
 - [A copy or seed took rows from a clone of the primary](seeding/copy-from-disk-copy.md)
 - [A database name that is not ASCII caused a seed](seeding/database-name-encoding.md)
 - [DDL at the start of a seed left a view refused, or failed the seed](seeding/ddl-at-start-of-seed.md)
 - [A catch-up failed with "cannot scan NULL into *bool"](seeding/drop-during-catch-up-start.md)
+- [A seed from a peer left a table empty for good](seeding/empty-table-of-a-peer.md)
 - [A failed move at a clean stop deleted the only copy](seeding/failed-move-at-stop.md)
 - [A statistics expression that fails for one row stopped every seed](seeding/failing-statistics-expressions.md)
 - [Any role could block all seeds and copies](seeding/foreign-admission-locks.md)
@@ -397,6 +510,9 @@
 - [A seed used a connection beside its own ping](seeding/nan-point-search-beside-ping.md)
 - [A negative NaN as an added default caused a copy and then a seed](seeding/negative-nan-default.md)
 - [An enum that one transaction created, extended and used forced a seed](seeding/new-label-of-new-enum.md)
+- [The only current copy of a store was deleted after two minutes](seeding/only-copy-was-reclaimed.md)
+- [A paused seed on a Unix socket kept its snapshot and its locks](seeding/paused-seed-on-unix-socket.md)
+- [A resumed seed from a peer duplicated a view's rows](seeding/peer-copies-into-other-blocks.md)
 - [A PostGIS point with NaN coordinates became POINT EMPTY](seeding/postgis-nan-point.md)
 - [A label's rename failed after SET TRANSACTION READ ONLY](seeding/read-only-label-rename.md)
 - [A redefined spatial reference system kept its old projection](seeding/redefined-reference-system.md)
@@ -404,6 +520,7 @@
 - [A rename during a seed left tables refused](seeding/rename-during-seed.md)
 - [A renamed database made every replica seed](seeding/renamed-database-without-seed.md)
 - [A renamed database kept its old name on replicas](seeding/renamed-database.md)
+- [A resumed copy lost a refresh, a truncation or an undecodable transaction](seeding/repair-ignored-copy-requests.md)
 - [resync made a table unreadable everywhere](seeding/resync-after-unfinished-replica.md)
 - [resync failed while the replica built an index of its table](seeding/resync-beside-index-build.md)
 - [A restart lost a requested resync](seeding/resync-lost-in-memory.md)
@@ -412,13 +529,19 @@
 - [One slow connection made a seed start over](seeding/seed-after-connect-timeout.md)
 - [A seed made a migration the victim of a deadlock](seeding/seed-deadlocks-migration.md)
 - [A seed from a peer of a newer version lost views](seeding/seed-from-newer-peer.md)
+- [`--seed-method primary` resumed a seed from a peer](seeding/seed-method-resumed-a-peer.md)
+- [A resumed seed or clone kept a truncated file](seeding/short-file-of-interrupted-seed.md)
 - [A small table waited for the copies of large ones](seeding/small-copy-behind-long-ones.md)
+- [A repair held its snapshot for a whole outage of the relays](seeding/snapshot-during-relay-outage.md)
+- [A store that did not start was deleted before a seed was possible](seeding/store-deleted-without-a-source.md)
 - [A store of an older major version than the primary served wrong values](seeding/store-older-than-primary.md)
+- [A table copy mixed two histories](seeding/table-copy-mixed-two-histories.md)
 - [Excluded tables stayed readable](seeding/table-pattern-spelling.md)
 - [A file that SET TABLESPACE had copied was taken for a load](seeding/tablespace-move-taken-for-load.md)
 - [A TRUNCATE ended a copy that a changed type required](seeding/truncate-after-replaced-reason.md)
 - [A TRUNCATE restarted a table's copy](seeding/truncate-during-copy.md)
 - [A table stayed refused after TRUNCATE had removed the rejected row](seeding/truncate-of-refused-table.md)
+- [A seed never ended after a column's type had changed](seeding/type-change-between-snapshots.md)
 - [One table that the primary would not read failed every seed](seeding/unreadable-table.md)
 - [One value that the store cannot receive stopped the whole replica](seeding/unreceivable-values.md)
 - [A client's cursor kept a refreshed view unavailable](seeding/vacuum-behind-cursor.md)
@@ -432,6 +555,7 @@
 ## Sources
 
 - [On pgoutput, rows preceded a catalog write](sources/catalog-order-on-pgoutput.md)
+- [pgoutput took a compressed NaN point for POINT EMPTY](sources/compressed-value-in-a-small-row.md)
 - [What the fixes after 76adb19 cost on the main path](sources/cost-of-fixes.md)
 - [A decoding error of PostgreSQL made every replica seed](sources/decoding-error-after-begin.md)
 - [A delete during a load was lost](sources/delete-during-load.md)
@@ -440,10 +564,14 @@
 - [Checks that were loosened or blind](sources/loosened-checks.md)
 - [A pgoutput relay retried for good if its slot's WAL was missing](sources/missing-wal-on-pgoutput.md)
 - [INSERT ... ON CONFLICT lost its row when an index expression wrote](sources/nested-speculative-inserts.md)
+- [A range of arrays made every seed fail](sources/range-of-arrays-blocked-the-seed.md)
+- [A stored row value kept a default that the primary had lost](sources/row-value-after-a-rewrite.md)
 - [The WAL decoder needed two walsenders](sources/second-walsender.md)
 - [A stopped walsender is never replaced](sources/stopped-walsender.md)
 - [A relay kept decoding a database whose name another had taken](sources/swapped-database.md)
+- [One `TRUNCATE` stopped a relay's slot for good](sources/truncation-without-a-transaction.md)
 - [Rolled-back DDL made pgoutput start a new log](sources/undecodable-transaction.md)
+- [A receive function changed an array's dimensions and a geography's SRID](sources/values-changed-by-receive.md)
 - [A solid and a regrouped jsonpath were sent like other values](sources/values-sent-alike.md)
 - [A later command hid a catalog write from the WAL decoder](sources/write-before-later-command.md)
 
@@ -478,10 +606,13 @@
 - [PGREQUIREAUTH kept a replica from reaching its store](testing/authentication-variables-and-store.md)
 - [A test counted cache reloads as scans of pg_attribute](testing/cache-reloads-counted-as-scans.md)
 - [The chaos tests failed on two cores](testing/chaos-tests-on-two-cores.md)
+- [A count of catalog rows depended on autovacuum](testing/count-of-catalog-rows.md)
 - [EXECUTE of computed SQL was never repeated](testing/execute-was-not-repeated.md)
 - [transaction_timeout ended a transaction that had already failed](testing/failed-transaction-timeout.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
+- [A test assumed that a lone SET runs on a replica](testing/lagging-replica-moved-a-set.md)
 - [Running large queries disconnected other sessions](testing/large-message-budget.md)
+- [The test of a lost position read before the withdrawal](testing/lost-position-test-read-too-early.md)
 - [Triggers that the random tests missed](testing/missed-triggers.md)
 - [A prepared label rename blocked writers](testing/prepared-label-rename.md)
 - [A Query after a failed Execute got a ReadyForQuery](testing/query-after-failed-execute.md)

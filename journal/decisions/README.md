@@ -8,6 +8,7 @@
 - [Role changes in commit order](access/role-capture.md)
 - [The primary stores no secret, and a loopback relay checks accounts](access/secrets-outside-the-primary.md)
 - [The primary's server settings](access/server-settings.md)
+- [What credentials grant, and other limits that stay](access/what-credentials-grant.md)
 
 ## Apply
 
@@ -15,6 +16,7 @@
 - [Applying a batch on several connections without a flush](apply/batch-lanes.md)
 - [The CPU time of a batch, and the lag on a saturated machine](apply/cost-per-batch.md)
 - [Deferring mass DDL](apply/deferred-schema-changes.md)
+- [Apply implements an unusual key's equality instead of refusing it](apply/implementing-key-equality.md)
 - [The floor of the lag, and the CPU time per change](apply/lag-floor.md)
 - [Values of 1 to 200 MB](apply/large-values.md)
 - [Dividing work by measured cost, and many medium transactions](apply/measured-weights.md)
@@ -22,6 +24,7 @@
 - [Raw arrays, kept values and ranges of keys](apply/raw-arrays.md)
 - [Resuming a catch-up and an open transaction after a restart](apply/resumable-work.md)
 - [Shadow tables, and tables that catch up alone](apply/shadow-tables.md)
+- [The store refuses a scan of a deferred table](apply/store-guard-of-deferred-tables.md)
 - [Stream apply: no transaction loses its parallel work](apply/stream-apply.md)
 - [Cutting off a committed stream that is far behind](apply/stream-cutoff.md)
 - [Segments: keeping a stream's work across a crash of the store](apply/stream-segments.md)
@@ -33,6 +36,7 @@
 - [Measuring any job, and a refusal outside the reported lag](benchmarks/benchmark-jobs.md)
 - [The benchmark's workload and lag measurement](benchmarks/benchmark-workload.md)
 - [What the rules against wrong answers cost the main job](benchmarks/cost-of-closing-wrong-answers.md)
+- [What the fixes of wrong answers cost the main job](benchmarks/cost-of-correctness-fixes.md)
 - [The current figures, beside their goals](benchmarks/current-figures.md)
 - [Figures of earlier builds](benchmarks/earlier-figures.md)
 - [The figures of release d656498](benchmarks/figures-of-d656498.md)
@@ -80,6 +84,7 @@
 
 ## Gateway
 
+- [Which differences from a standby's transactions remain](gateway/differences-of-transactions.md)
 - [Refusing only the dumps that would be incomplete](gateway/dumps-of-a-replica.md)
 - [Whether pinning stays the default](gateway/gateway-pinning.md)
 - [The gateway's cost per query](gateway/gateway-speed.md)
@@ -87,6 +92,7 @@
 - [`min_lsn` after a failover](gateway/min-lsn-after-failover.md)
 - [Inside a query, only set_config states a freshness requirement](gateway/only-set-config-in-a-query.md)
 - [Readers take CPU time from apply](gateway/reader-priority.md)
+- [Differences from a standby that stay open](gateway/remaining-differences.md)
 - [The store reports through its server log](gateway/reports-through-the-server-log.md)
 - [Ending only the readers that a schema change affects](gateway/scoped-barriers.md)
 - [Sequence values come from the primary when they are read](gateway/sequence-values.md)
@@ -94,6 +100,7 @@
 - [Online commands end no reader, and an unanswered query runs again](gateway/sparing-readers.md)
 - [A standby's answers for times, transaction IDs and lag](gateway/standby-answers.md)
 - [One list of the objects whose errors a handler could hide](gateway/unavailable-objects.md)
+- [The primary lists the objects that no description covers](gateway/undescribed-objects.md)
 
 ## Layout
 
@@ -104,6 +111,7 @@
 - [Change log: serve from memory, index by headers, replay in turns](relay/change-log.md)
 - [Keeping the log for the replicas that need it](relay/durable-holds.md)
 - [Heartbeats on a schedule](relay/heartbeat-schedule.md)
+- [One history for all nodes](relay/histories.md)
 - [Links between regions](relay/long-links.md)
 - [The relay's cost for a booking and for a subscriber](relay/relay-cost.md)
 - [Keeping open streams across a change of log](relay/relay-failover-streams.md)
@@ -117,13 +125,22 @@
 ## Router
 
 - [Measuring the router](router/benchmark.md)
+- [A watchdog, and errors that the server raises](router/cancellation-and-slots.md)
 - [Sharing connections among client addresses](router/client-addresses.md)
+- [Prepared statements are restored when a request uses them](router/lazy-statements.md)
+- [pgx's test suite through a router](router/pgx-test-suite.md)
 - [The cost of a read through the router](router/read-cost.md)
+- [A read includes its role's writes by default](router/read-your-writes.md)
+- [Which statements a replica may run for a router](router/replica-allowlist.md)
 - [One endpoint that hides failing replicas](router/routing-and-failover.md)
+- [Which state a backend may pass on](router/session-state.md)
+- [Commits that await a synchronous standby](router/synchronous-standbys.md)
+- [Transaction boundaries and modes through a router](router/transaction-boundaries.md)
 - [Writes through a router](router/writes.md)
 
 ## Seeding
 
+- [A resumed table is counted on its source](seeding/checked-copies.md)
 - [Cloning a peer's files in rounds](seeding/clone.md)
 - [A table's snapshot without a slot](seeding/copy-snapshot.md)
 - [A lost disk beside a long transaction](seeding/lost-disk.md)
@@ -136,6 +153,7 @@
 
 - [The assembler's subtransaction state](sources/assembler.md)
 - [Extension types on the WAL decoder: send formats, with stored bytes only where text is rounded](sources/extension-types.md)
+- [The replica, not the source, finds values that a receive function changes](sources/lossy-receive-functions.md)
 - [Where pgoutput's stream cannot be taken at its word](sources/pgoutput-corrections.md)
 - [Reading pgoutput so that the walsender's writes coalesce](sources/pgoutput-reader.md)
 - [The WAL decoder replays the catalogs instead of receiving layouts](sources/wal-catalog-replay.md)
@@ -147,6 +165,7 @@
 - [More data than memory](store/cold-data.md)
 - [A hung backend of the store](store/hung-backend.md)
 - [The index of a keyless table starts with a time and an integer](store/keyless-row-index.md)
+- [Physical facts and library versions stay the replica's own](store/physical-facts-and-libraries.md)
 - [Running the store when the node runs as root](store/running-postgres-as-root.md)
 - [The store's checkpoints: lag against recovery time](store/store-checkpoints.md)
 - [Detecting truncated files and zeroed pages](store/store-file-sizes.md)
@@ -164,5 +183,7 @@
 - [Faults under the full load](testing/faults-under-load.md)
 - [The gateway tests' time, and the delay of a revocation](testing/gateway-test-time.md)
 - [An independent check after the rewrite of apply](testing/independent-check.md)
+- [Leads that the testers of the fixes left](testing/open-leads.md)
 - [Power loss with early inserts](testing/power-loss.md)
+- [A plain PostgreSQL server is the router's oracle](testing/router-oracle.md)
 - [Repeated runs under CPU contention, and a review of the newest code](testing/soak-tests.md)

@@ -19,3 +19,6 @@ A catalog is refused while it lacks an object, except `pg_am`, `pg_language`, `p
 **Left out.** `pg_database`: each `CREATE DATABASE` in the cluster would capture all roles again.
 
 **Cost.** Each heartbeat reads 15 small catalogs on PostgreSQL 18, which took 0.34 ms (best of 300 calls) with PostGIS and btree_gist. A new object of these kinds causes one capture of the roles.
+
+**The refusal is too wide.** A guard acts in planning, so it also fails a query that joins a refused catalog and needs none of its rows, which 4bb018a answered correctly.
+It was kept, because an empty list of default privileges or foreign servers is a wrong answer, and `pg_trigger` already behaves so. The fix is to store those rows, beginning with `pg_default_acl` and `pg_foreign_table`.

@@ -7,6 +7,7 @@ The testers fixed their own finds, so **those fixes have had no second tester**.
 
 - `pg_is_in_recovery()` through a router with `--primary` gives `57P03` during an outage of the primary, which fails health checks that use it.
 - `pg_terminate_backend(n) FROM unnest(...)` signals no routed session, and a signal to `pg_backend_pid()` misses that session's read on a replica.
+- Under a storm of cancel requests, 52 of psycopg's routed writes raised `57014` and yet committed, and none on PostgreSQL. There were none without evictions from its statement cache, so the cancel probably met its later `DEALLOCATE`.
 - A syntax error after `COMMIT;` ends a routed `READ ONLY` transaction, which PostgreSQL leaves failed.
 - When a router falls back to the primary, a named, `READ COMMITTED` or non-first `BEGIN READ ONLY` sees several snapshots.
 - `postgis_topology` makes a replica trace every query: about 1 ms instead of 0.01, and 0.5 on 4bb018a.
@@ -14,6 +15,8 @@ The testers fixed their own finds, so **those fixes have had no second tester**.
 - An operator that calls `setseed` appears to pin unrelated `READ ONLY` sessions.
 - A reset of statistics while the relay was down ended one routed session needlessly.
 - `default-staleness` reports success, but has no effect beside `--store-setting slipstream.max_staleness`.
+- One run each on a loaded machine: nested arrays take 30% more of a replica's CPU time than on 4bb018a, `TIN Z` on pgoutput twice the relay's, and a seed of 3D polygons 45% more of the primary's.
+  Logins fell from 227 to 153 a second, because each waits for a heartbeat.
 - 300 `GRANT`s in one query string take twice the time of 4bb018a.
 - On 4bb018a: `teardown` reset a user's `REPLICA IDENTITY /* comment */ FULL`. `/status` quoted a row's value. `--primary` with `keepalives_idle`, `hostaddr` or `sslcrl` failed.
   Replicas did not follow a role's `temp_file_limit`. asyncpg raised one unexplained `InternalClientError` under faults.
@@ -25,6 +28,9 @@ The testers fixed their own finds, so **those fixes have had no second tester**.
 - `teardown` drops a user's trigger that calls one of Slipstream's functions.
 - Concurrent `GRANT ... ALL TABLES` can take thousands of advisory locks, because the cap of 32 skips tables that another transaction is updating.
 - SQL functions of one name in several schemas can cause a needless table copy after `SET UNLOGGED`.
+- A routed Describe before `LOCK` can take a `REPEATABLE READ` snapshot early. A `PREPARE` with one parameter can match its empty stub, so that a dynamic `EXECUTE` does nothing.
+- One temporal key makes a replica refuse all dynamic SQL under an exception handler.
+- `set_config` calls the PL/pgSQL function `read_own_setting`, which made `age(xid)` slow. Its cost there is unmeasured.
 - `--primary-file` ignores changed TLS options.
 
 ## Not tested
